@@ -115,11 +115,14 @@ class TokenModel {
       double& debt = group.maintenance_debts[position];
       debt += scenario_.get_maintenance_share() * scenario_.heartbeat_rounds;
       const auto count = static_cast<uint32_t>(debt);
+      std::vector<RoundRange> idle_ranges;
+      group.scheduler.claim_idle_rounds(position, round_, count, idle_ranges);
+      uint32_t idle_count = 0;
+      for (const RoundRange range : idle_ranges) idle_count += static_cast<uint32_t>(range.count);
       rounds.clear();
-      group.scheduler.claim_idle_rounds(position, round_, count, rounds);
-      group.scheduler.reserve_rounds(position, round_, count - static_cast<uint32_t>(rounds.size()),
-                                     scenario_.heartbeat_rounds, rounds);
-      debt -= static_cast<double>(rounds.size());
+      group.scheduler.reserve_rounds(position, round_, count - idle_count, scenario_.heartbeat_rounds,
+                                     rounds);
+      debt -= static_cast<double>(idle_count + rounds.size());
     }
   }
 
@@ -146,8 +149,8 @@ class TokenModel {
       }
       return;
     }
-    uint16_t last_offset = 0;
-    for (const Grant grant : job.grants) last_offset = std::max(last_offset, grant.round_offset);
+    uint32_t last_offset = 0;
+    for (const Grant grant : job.grants) last_offset = std::max<uint32_t>(last_offset, grant.round_offset);
     plan_latencies_.push_back(static_cast<float>(last_offset + 1));
     batch.end = std::max(batch.end, static_cast<double>(round_ + last_offset + 1));
     if (std::ranges::find(job.set_sizes, 0) != job.set_sizes.end()) batch.end = INFINITY;

@@ -174,6 +174,7 @@ class PlanLoad : private Endpoint {
     for (batch_.group = 0; batch_.group < lookup.size(); ++batch_.group) {
       const CacheState& cache = (*worker.cache)[batch_.group];
       request_ = lookup[batch_.group];
+      request_.is_bulk = request_.items.size() + request_.cached_items.size() > kMaxSmallLookupRows;
       request_.cache_id = cache.id;
       request_.change_log_id = cache.change_log_id;
       request_.cache_cursor = cache.cursor;
@@ -224,7 +225,7 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
   app.add_option("--workers-per-host", options.workers_per_host)->check(CLI::PositiveNumber);
   app.add_option("--batch", options.batch_size, "Ids per lookup")
-      ->check(CLI::Range(size_t{1}, kMaxBudgetedPlanItems));
+      ->check(CLI::Range(size_t{1}, kMaxPlanItems));
   app.add_option("--rate", options.lookup_rate, "Lookups per second")->check(CLI::Range(1.0, 1e8));
   app.add_option("--zipf", options.zipf_exponent)->check(CLI::NonNegativeNumber);
   app.add_option("--cached-rows", options.cached_row_count, "This many of the hottest rows are cache hits");

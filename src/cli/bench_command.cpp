@@ -5,13 +5,14 @@
 #include "cli/bench_load_options.h"
 #include "cli/transfer_progress.h"
 #include "config/config_file.h"
+#include "config/read_budget.h"
 #include "config/text_file.h"
 #include "io/tcp_network.h"
 
 namespace batchstore {
 namespace {
 
-constexpr int kLatencyBoundRounds = 50;
+constexpr int kLatencyBoundQuanta = 50;
 
 struct BenchArguments {
   ConnectionArguments connection;
@@ -46,7 +47,9 @@ absl::Status append_load(LoadOptions load, BenchOptions& options) {
       return make_invalid_argument(
           "--find-goodput needs --latency-bound-ms on a cluster with no read budget");
     }
-    load.latency_bound_ms = 1000.0 * kLatencyBoundRounds / config.read_budget;
+    load.latency_bound_ms =
+        std::chrono::duration<double, std::milli>(kLatencyBoundQuanta * ReadBudget(config).get_quantum())
+            .count();
   }
   options.loads.push_back(load);
   return absl::OkStatus();

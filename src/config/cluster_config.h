@@ -75,8 +75,8 @@ struct Timing {
 };
 
 struct Limits {
-  uint32_t token_burst = 16;                 // 1 to 16.
-  uint32_t queued_reads = 4096;              // Per server.
+  uint32_t token_burst = 0;                  // Lowers ReadBudget::token_burst, unless it is 0.
+  uint32_t queued_reads = 4096;              // Per server, and per round of a quantum; see ReadBudget.
   uint64_t queued_write_bytes = 16 << 20;    // Per primary.
   uint64_t retained_delta_bytes = 32 << 20;  // Per server; writes pause above it.
   uint32_t deduplication_capacity = 65536;   // Request ids per server.

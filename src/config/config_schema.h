@@ -10,6 +10,7 @@ inline constexpr uint32_t kMaxServerCount = 65536;
 inline constexpr uint32_t kMaxPoolCount = 64;
 inline constexpr uint32_t kMaxGatewayCount = 1024;
 inline constexpr uint32_t kMaxReadBudget = 10'000'000;
+inline constexpr uint32_t kMaxTokenBurst = 32'000;  // ReadBudget::token_burst at kMaxReadBudget.
 
 enum class Presence : uint8_t { kOptional, kRequired, kOmittedIfZero, kOmittedIfDefaultPool };
 
@@ -71,7 +72,7 @@ void visit_timing_keys(auto& visitor, auto& timing) {
 void visit_limit_keys(auto& visitor, auto& limits) {
   constexpr ValueRange kCountRange{1, 1 << 24};
   constexpr ValueRange kByteRange{1 << 16, int64_t{1} << 36};
-  visitor.visit_number("token_burst", limits.token_burst, {1, 16});
+  visitor.visit_number("token_burst", limits.token_burst, {1, kMaxTokenBurst});
   visitor.visit_number("queued_reads", limits.queued_reads, kCountRange);
   visitor.visit_number("queued_write_bytes", limits.queued_write_bytes, kByteRange);
   visitor.visit_number("retained_delta_bytes", limits.retained_delta_bytes, kByteRange);

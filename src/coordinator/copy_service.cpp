@@ -74,8 +74,8 @@ void CopyService::observe_servers(Round round, Round round_trip_rounds) {
   }
   update_spares();
   planner_.get_loans().remove_expired_servers(round);
-  directory_.set_round_trip(
-      static_cast<uint32_t>(std::min<Round>(round_trip_rounds, Calendar::kMaxOffset / 4)));
+  directory_.set_round_trip(static_cast<uint32_t>(
+      std::min<Round>(round_trip_rounds, scheduler_.count_rounds(Calendar::kMaxWaitQuanta / 4))));
   status_.hot_copies = directory_.count_copies();
 }
 

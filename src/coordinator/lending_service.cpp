@@ -7,9 +7,9 @@
 namespace batchstore {
 namespace {
 
-// A leader sends one report to each other group per period, and so at most one per kMinRoundsPerReport.
-constexpr uint32_t kMinPeriodRounds = 32;  // Workers in lock step request nothing for about this long.
-constexpr uint32_t kMinRoundsPerReport = 4;
+// A leader sends one report to each other group per period, and so at most one per kMinQuantaPerReport.
+constexpr uint32_t kMinPeriodQuanta = 32;  // Workers in lock step request nothing for about this long.
+constexpr uint32_t kMinQuantaPerReport = 4;
 // Lending less of more members would need more copies, connections and bytes per report.
 constexpr uint32_t kMinLentShareDivisor = 4;
 
@@ -23,10 +23,11 @@ LendingService::LendingService(const CoordinatorEnvironment& environment, const 
       status_(status),
       own_group_(environment.config.coordinators[environment.index].group),
       round_duration_(environment.config.get_round_duration()),
+      min_period_rounds_(scheduler.count_rounds(kMinPeriodQuanta)),
       groups_(environment.config.list_groups(environment.config.own_pool)),
       own_index_(*find_group_index(own_group_)),
-      max_period_rounds_(std::clamp<uint32_t>(kMinRoundsPerReport * (groups_.size() - 1), kMinPeriodRounds,
-                                              Calendar::kMaxOffset / 2)),
+      max_period_rounds_(scheduler.count_rounds(std::clamp<uint32_t>(
+          kMinQuantaPerReport * (groups_.size() - 1), kMinPeriodQuanta, Calendar::kMaxWaitQuanta / 2))),
       links_({environment.runtime, environment.network}, environment.config.coordinators,
              {[](uint32_t, Bytes) { return true; }, [](uint32_t) {}}),
       timer_(environment.runtime.create_timer([this] { exchange_reports(); })) {}
@@ -38,8 +39,8 @@ std::optional<size_t> LendingService::find_group_index(GroupId group) const {
 
 uint32_t LendingService::schedule_exchange(Round round) {
   // A new load needs its first loans at once, so the period starts short and doubles.
-  const auto period =
-      static_cast<uint32_t>(std::clamp<uint64_t>(round - quiet_round_, kMinPeriodRounds, max_period_rounds_));
+  const auto period = static_cast<uint32_t>(
+      std::clamp<uint64_t>(round - quiet_round_, min_period_rounds_, max_period_rounds_));
   // Each leader has its own phase, so that a borrower's loans do not all end in the same round.
   const uint64_t phase = own_index_ * period / groups_.size();
   const auto interval = static_cast<uint32_t>(period / 2 + period - (round + period / 2 + phase) % period);
@@ -51,7 +52,7 @@ void LendingService::start_exchanges() {
   if (timer_->is_set() || groups_.size() == 1) return;
   quiet_round_ = get_round();
   if (quiet_round_ - measurement_round_ >
-      kMinPeriodRounds) {  // A pause, unlike that of workers in lock step.
+      min_period_rounds_) {  // A pause, unlike that of workers in lock step.
     measurement_round_ = quiet_round_;
     load_weight_ = 0;
   }
@@ -99,13 +100,13 @@ GroupDemand LendingService::measure_demand() {
   const auto elapsed = static_cast<double>(round - std::exchange(measurement_round_, round));
   double backlog = 0;
   for (const Position position : group_.readable)
-    backlog += std::min(scheduler_.get_backlog(position, round), kHorizonRounds);
-  const double weight = elapsed / (elapsed + std::exchange(load_weight_, kMinPeriodRounds));
+    backlog += std::min(scheduler_.get_backlog(position, round), scheduler_.count_rounds(kHorizonQuanta));
+  const double weight = elapsed / (elapsed + std::exchange(load_weight_, min_period_rounds_));
   const auto take_rate = [&](size_t& count) {
     return static_cast<double>(std::exchange(count, 0)) / elapsed;
   };
   load_.demand = std::lerp(
-      load_.demand, take_rate(request_count_) + backlog / static_cast<double>(kHalfLifeRounds), weight);
+      load_.demand, take_rate(request_count_) + backlog / scheduler_.count_rounds(kHalfLifeQuanta), weight);
   load_.hot_demand = std::lerp(load_.hot_demand, take_rate(hot_request_count_), weight);
   load_.capacity = static_cast<double>(group_.readable.size() + scheduler_.get_copy_planner().count_spares());
   return load_;
@@ -157,7 +158,7 @@ std::vector<LentRounds> LendingService::lend_rounds(size_t borrower_index, Round
     const auto position =
         static_cast<Position>((borrower_index * position_count / peers_.size() + index) % position_count);
     if (!group_.readable.contains(position)) continue;
-    std::vector<uint16_t> offsets =
+    std::vector<uint32_t> offsets =
         scheduler_.lend_rounds(position, round, std::min(rounds_per_member, remaining_count), interval);
     if (offsets.empty()) continue;
     BATCHSTORE_PROBE("copy.rounds_lent");

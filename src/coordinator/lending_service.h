@@ -45,6 +45,7 @@ class LendingService {
   CoordinatorStatus& status_;
   const GroupId own_group_;
   const Duration round_duration_;
+  const uint32_t min_period_rounds_;
   const std::vector<GroupId> groups_;  // Of the pool, so their rounds have the same duration.
   const size_t own_index_;
   const uint32_t max_period_rounds_;

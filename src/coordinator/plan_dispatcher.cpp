@@ -7,7 +7,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
-constexpr size_t kMaxWaitingItems = kMaxWaitingRequests * kMaxBudgetedPlanItems;
+constexpr size_t kMaxWaitingItems = kMaxWaitingRequests * kMaxSmallLookupRows;
 // A backlog is planned in several turns of the event loop, so that heartbeats leave between them.
 constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 // While gateways send at every tick, one probe of the term serves all their batches of this long, but
@@ -46,7 +46,7 @@ std::unique_ptr<PlanDispatcher::Request> PlanDispatcher::allocate_request() {
 void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
   const size_t item_capacity =
       request->task.request.items.capacity() + request->task.request.cached_items.capacity();
-  if (free_requests_.size() * std::max(item_capacity, kMaxBudgetedPlanItems) < kMaxWaitingItems)
+  if (free_requests_.size() * std::max(item_capacity, kMaxSmallLookupRows) < kMaxWaitingItems)
     free_requests_.push_back(std::move(request));
 }
 

@@ -7,13 +7,14 @@ namespace batchstore {
 PlanService::PlanService(const CoordinatorContext& context, const GroupState& group)
     : context_(context),
       group_(group),
-      round_duration_(context.environment.config.get_round_duration()),
+      budget_(context.environment.config),
       scheduler_(context.environment.layout,
-                 {.has_budget = round_duration_ != Duration{},
+                 {.has_budget = budget_.is_limited(),
                   .seed = context.environment.runtime.generate_random(),
-                  .spare_count = static_cast<uint32_t>(context.links.get_servers().size() -
-                                                       group.view.members.size())}) {
-  if (round_duration_ == Duration{} || context.environment.config.limits.hot_copy_bytes == 0) return;
+                  .spare_count =
+                      static_cast<uint32_t>(context.links.get_servers().size() - group.view.members.size()),
+                  .quantum_rounds = budget_.quantum_rounds}) {
+  if (!budget_.is_limited() || context.environment.config.limits.hot_copy_bytes == 0) return;
   copies_ =
       std::make_unique<CopyService>(context.environment, context.links, group, scheduler_, context.status);
 }
@@ -45,18 +46,20 @@ bool PlanService::build_job(PlanTask& task) const {
   const LayoutParameters& parameters = context_.get_parameters();
   const PlanRequest& message = task.request;
   PlanJob& job = task.job;
-  if (message.items.size() > (round_duration_ == Duration{} ? kMaxPlanItems : kMaxBudgetedPlanItems))
+  if (message.items.size() > (message.is_bulk ? kMaxPlanItems : kMaxSmallLookupRows) ||
+      (message.is_background && !message.is_bulk))
     return false;
   if (message.excluded_servers.size() > kMaxExcludedServers) return false;
   job.requests.clear();
   job.rows.clear();
   job.excluded_locations.clear();
   job.clear_result();
+  job.lane = message.is_bulk ? Lane::kBulk : Lane::kSmall;
   job.is_background = message.is_background;
   job.refusal_count = message.refusal_count;
   job.remaining_rounds = message.remaining_rounds;
   job.progress = message.progress;
-  job.queue_capacity = context_.environment.config.limits.queued_reads;
+  job.queue_capacity = budget_.queued_reads;
   job.excluded = {};
   for (const Position position : message.excluded) {
     if (position >= parameters.position_count) return false;
@@ -84,7 +87,7 @@ std::vector<uint32_t> PlanService::list_backlogs() const {
 }
 
 void PlanService::compensate_lag(Position position, const HeartbeatReply& reply) {
-  if (round_duration_ == Duration{}) return;
+  if (!budget_.is_limited()) return;
   const Duration now = context_.get_time();
   const LagReport report{reply.rounds.queue_lag, reply.rounds.newest_read_round,
                          get_round(now - reply.request_time)};
@@ -95,7 +98,7 @@ void PlanService::compensate_lag(Position position, const HeartbeatReply& reply)
 MaintenanceRounds PlanService::grant_maintenance_rounds(Position position, Duration now,
                                                         const RoundUsage& usage) {
   MaintenanceRounds rounds;
-  if (round_duration_ == Duration{}) return rounds;
+  if (!budget_.is_limited()) return rounds;
   scheduler_.claim_idle_rounds(position, get_round(now), usage.idle_round_demand, rounds.idle);
   // Readers keep at least half of a server's rounds.
   const auto interval =
@@ -166,6 +169,7 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   PlanJob& job = task.job;
   const bool is_busy = job.retry_after_rounds != 0;
   reply.retry_after_rounds = job.retry_after_rounds;
+  reply.wait_rounds = job.wait_rounds;
   reply.continues_change_log = changes_.is_continued(request);
   reply.changed_items.swap(task.changed_items);
   reply.set_sizes.swap(job.set_sizes);
@@ -174,9 +178,9 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   if (copies_) copies_->list_grants(job, reply.copy_grants);
   reply.pins.clear();
   if (!is_busy) group_.commits.list_pins(request.table, request.items, reply.pins);
-  if (round_duration_ != Duration{}) lags_.record_grants(round, reply.grants);
+  if (budget_.is_limited()) lags_.record_grants(round, reply.grants);
   for (const CopyRead& read : job.copy_reads) {
-    const Grant grant{static_cast<Position>(read.location), static_cast<uint16_t>(read.round_offset)};
+    const Grant grant{static_cast<Position>(read.location), read.round_offset};
     if (is_member_location(read.location)) lags_.record_grants(round, {&grant, 1});
   }
 

@@ -1,6 +1,7 @@
 // Plans the requests of one round together, and adds the read index, its pins and the changed cache hits.
 #pragma once
 
+#include "config/read_budget.h"
 #include "coordinator/change_service.h"
 #include "coordinator/copy_service.h"
 #include "coordinator/group_state.h"
@@ -45,7 +46,7 @@ class PlanService {
   CopyService* get_copy_service() { return copies_.get(); }
   RoundScheduler& get_scheduler() { return scheduler_; }
   Round get_round(Duration time) const {
-    return round_duration_ == Duration{} ? Round{} : static_cast<Round>(time / round_duration_);
+    return budget_.is_limited() ? static_cast<Round>(time / budget_.round_duration) : Round{};
   }
 
  private:
@@ -56,10 +57,10 @@ class PlanService {
 
   const CoordinatorContext& context_;
   const GroupState& group_;
-  const Duration round_duration_;
+  const ReadBudget budget_;
   RoundScheduler scheduler_;
   std::unique_ptr<CopyService> copies_;
-  LagTracker lags_{context_.get_parameters().position_count};
+  LagTracker lags_{context_.get_parameters().position_count, budget_.quantum_rounds};
   std::vector<PlanJob*> jobs_;
   ChangeService changes_{group_.commits};
 };

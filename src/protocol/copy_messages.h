@@ -42,7 +42,7 @@ struct CopyReport {
 
 struct LentRounds {
   ServerId server = 0;
-  std::vector<uint16_t> offsets;  // From GroupLoad::round.
+  std::vector<uint32_t> offsets;  // From GroupLoad::round.
   BATCHSTORE_FIELDS(server, offsets)
 };
 

@@ -6,6 +6,7 @@
 #include "protocol/disk_state.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/replication_messages.h"
+#include "protocol/round_range.h"
 
 namespace batchstore {
 
@@ -129,7 +130,7 @@ struct WriteAdmission {
 };
 
 struct MaintenanceRounds {
-  std::vector<Round> idle;
+  std::vector<RoundRange> idle;
   std::vector<Round> reserved;
   BATCHSTORE_FIELDS(idle, reserved)
 };

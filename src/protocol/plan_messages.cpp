@@ -17,9 +17,6 @@ Bytes encode_plan_context(const PlanReply& plan, Buffer& storage) {
 }
 
 EncodedPlanRequest encode_plan_request(const PlanRequest& request, Buffer& storage) {
-  if (request.progress.plan_count > 1 || request.progress.has_grants)
-    return {request.remaining_rounds,
-            store_encoding(storage, request, request.extent_check, request.progress)};
   return {request.remaining_rounds, request.extent_check.row_count == 0
                                         ? store_encoding(storage, request)
                                         : store_encoding(storage, request, request.extent_check)};
@@ -30,12 +27,9 @@ bool decode_plan_request(const EncodedPlanRequest& encoded, uint64_t request_id,
   request.remaining_rounds = encoded.remaining_rounds;
   Bytes input = encoded.body;
   request.extent_check = {};
-  request.progress = {};
   if (!wire::consume_value(input, request)) return false;
   if (input.size() < sizeof(ExtentCheck)) return true;
-  return wire::consume_value(input, request.extent_check) &&
-         (input.size() < wire::get_encoded_size(request.progress) ||
-          wire::consume_value(input, request.progress));
+  return wire::consume_value(input, request.extent_check);
 }
 
 bool decode_plan_context(const PlanBatch& batch, PlanReply& plan) {

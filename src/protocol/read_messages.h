@@ -9,9 +9,10 @@
 
 namespace batchstore {
 
-// Items per PlanRequest or ReadRequest. With a read budget, plans are limited to kMaxBudgetedPlanItems.
+// Items per PlanRequest or ReadRequest.
 inline constexpr size_t kMaxPlanItems = 8192;
-inline constexpr size_t kMaxBudgetedPlanItems = 256;
+// Rows of a lookup that may use the small lane.
+inline constexpr size_t kMaxSmallLookupRows = 256;
 inline constexpr size_t kMaxExcludedServers = 64;
 // A server answers kBusy to reads on a connection that has more than this queued for sending.
 inline constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20U;
@@ -39,13 +40,14 @@ struct LookupProgress {
   BATCHSTORE_FIELDS(plan_count, has_grants)
 };
 
-// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h. `extent_check` and
-// `progress` follow, up to the last that differs from its default.
+// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h. `extent_check` follows,
+// unless it has its default.
 struct PlanRequest {
   uint64_t request_id = 0;
   TableId table = 0;
   uint64_t creation_id =
-      0;  // TableSpec::creation_id, or 0. A cluster restored from a backup reuses table ids.
+      0;                 // TableSpec::creation_id, or 0. A cluster restored from a backup reuses table ids.
+  bool is_bulk = false;  // Uses Lane::kBulk. Required for background reads, and above kMaxSmallLookupRows.
   bool is_background = false;
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
@@ -63,13 +65,14 @@ struct PlanRequest {
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   ExtentCheck extent_check;
   LookupProgress progress;
-  BATCHSTORE_FIELDS(table, creation_id, is_background, refusal_count, cache_id, change_log_id, cache_cursor,
-                    cache_read_index, cached_items, items, excluded, allows_copies, excluded_servers)
+  BATCHSTORE_FIELDS(table, creation_id, is_bulk, is_background, progress, refusal_count, cache_id,
+                    change_log_id, cache_cursor, cache_read_index, cached_items, items, excluded,
+                    allows_copies, excluded_servers)
 };
 
 struct Grant {
-  Position position = 0;
-  uint16_t round_offset = 0;
+  uint32_t position : 10 = 0;
+  uint32_t round_offset : 22 = 0;
 };
 
 // Names the hot copies of one row for as long as one leader tracks that row's commits. Random, and never 0.
@@ -143,16 +146,19 @@ struct PlanReply {
   // the cache's cursor, or change_log_id differs, the client must drop this group's cached rows.
   std::vector<RowKey> changes;
   Round round = 0;  // The current round; a grant's round is round + round_offset.
+  // Until the last read is expected to be served. That is before its round if it overtakes bulk reads, and
+  // after it if small reads will overtake it.
+  uint32_t wait_rounds = 0;
   // Per item. 0: in copy_grants, not decodable without the down and excluded servers, or awaiting recovery.
   std::vector<uint16_t> set_sizes;
   std::vector<Grant> grants;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
   PositionSet readable;                // A hedge may read these positions, with the read index and the pins.
-  // Of the planned and the unchanged rows, with kOk and kBusy. A leader of release 0.5.0 sends none.
+  // Of the planned and the unchanged rows, with kOk and kBusy.
   GenerationRange generations;
-  BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, set_sizes, grants, pins,
-                    copy_grants)
+  BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, wait_rounds, set_sizes, grants,
+                    pins, copy_grants)
 };
 
 struct ReadItem {
@@ -177,16 +183,17 @@ struct ReadRequest {
   bool with_versions = false;
   bool is_datagram = false;  // The request was sent in a datagram, and its replies may be.
   bool is_hedge = false;     // The items have no grant. Each is served in a past idle round, or gets kBusy.
-  // Nobody awaits an item for longer than this after the start of its round. 0 means no limit.
+  bool is_bulk = false;      // As in the PlanRequest.
+  // Nobody awaits an item for longer than this after the start of the last one's round. 0 means no limit.
   Duration lifetime{};
   Epoch term = 0;
   CommitIndex read_index = 0;
   std::vector<ReadItem> items;
   std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
   std::vector<CopyReadItem>
-      copy_items;  // Of the other fields, only is_datagram, lifetime and term apply to these.
-  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, lifetime, term, read_index, items,
-                    pins, copy_items)
+      copy_items;  // Of the other fields, only is_datagram, is_bulk, lifetime and term apply to these.
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, is_bulk, lifetime, term,
+                    read_index, items, pins, copy_items)
 };
 
 // Every row in the symbol is at a committed version: that of the read index, or a later one if the server has

@@ -15,10 +15,11 @@ struct LatencyHistogram {
   std::vector<uint64_t> counts = std::vector<uint64_t>(26);
   uint64_t total_nanoseconds = 0;
 
-  void add_sample(Duration latency) {
+  void add_sample(Duration latency) { add_samples(latency, 1); }
+  void add_samples(Duration latency, uint64_t count) {
     const auto nanoseconds = static_cast<uint64_t>(std::max(latency, Duration{}).count());
-    ++counts[std::min<size_t>(std::bit_width(nanoseconds / 1000), counts.size() - 1)];
-    total_nanoseconds += nanoseconds;
+    counts[std::min<size_t>(std::bit_width(nanoseconds / 1000), counts.size() - 1)] += count;
+    total_nanoseconds += nanoseconds * count;
   }
 };
 BATCHSTORE_DECLARE_PROTOBUF(LatencyHistogram);

@@ -3,34 +3,30 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "scheduler/loan_policy.h"
 
 namespace batchstore {
 namespace {
 
-constexpr uint32_t kMinRetryRounds = 4;
-// In a round with many jobs, an outdated least price would send every request through the search of all its
-// sets.
+// In a round with many jobs or a large one, an outdated least price would send every request through the
+// search of all its sets.
 constexpr uint64_t kJobsPerMinPrice = 8;
+constexpr uint32_t kRequestsPerMinPrice = 512;
 // A new copy is ready later than its source is free. If the earlier one always won, each version of an often
 // written row would fill its sources' rounds first, and their backlog would grow.
-constexpr uint32_t kWrittenRowCopyBiasRounds = 3;
-
-uint32_t find_last_offset(const Calendar& calendar, std::span<const Position> set) {
-  uint16_t offset = 0;
-  for (const Position position : set) offset = std::max(offset, calendar.get_backlogs()[position]);
-  return offset;
-}
+constexpr uint32_t kWrittenRowCopyBiasQuanta = 3;
 
 }  // namespace
 
-BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout, uint64_t seed)
+BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout, uint32_t quantum_rounds, uint64_t seed)
     : layout_(std::move(layout)),
       selector_(layout_),
       prices_(layout_->get_parameters().position_count),
-      admission_(layout_->get_parameters().position_count),
-      retry_pacer_(layout_->get_parameters().position_count),
-      continuation_pacer_(layout_->get_parameters().position_count),
-      copies_(layout_->get_parameters(), seed) {}
+      admission_(layout_->get_parameters().position_count, quantum_rounds),
+      bulk_admission_(quantum_rounds),
+      small_utilization_(layout_->get_parameters().position_count, kHalfLifeQuanta * quantum_rounds),
+      bulk_utilization_(small_utilization_),
+      copies_(layout_->get_parameters(), quantum_rounds, seed) {}
 
 void BudgetedPlanner::set_down_positions(const PositionSet& down, const PositionSet& slow) {
   down_ = down;
@@ -41,132 +37,161 @@ void BudgetedPlanner::set_down_positions(const PositionSet& down, const Position
 
 void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs) {
   loads_.clear();
-  if (jobs.empty()) return;
-  const uint32_t max_backlog = find_max_backlog(calendar);
-  const BatchGuarantee guarantee = find_guarantee(calendar, jobs, max_backlog);
-  admission_.start_round(calendar.get_round(), max_backlog);
-  if (max_backlog == 0) {  // The queued lookups were abandoned.
-    retry_pacer_.clear_queue();
-    continuation_pacer_.clear_queue();
+  small_jobs_.clear();
+  for (PlanJob* job : jobs) {
+    job->clear_result();
+    if (job->lane == Lane::kSmall) small_jobs_.push_back(job);
   }
-  // A short queue is full before its backlog makes a larger recovery set the cheaper one.
-  const uint32_t deadline = std::min(guarantee.deadline, jobs.front()->queue_capacity - 1);
+  small_utilization_.add_requests(calendar.get_round(), 0);
+  bulk_utilization_.add_requests(calendar.get_round(), 0);
+  if (!small_jobs_.empty()) plan_small_jobs(calendar);
+  for (PlanJob* job : jobs) {
+    if (job->lane == Lane::kBulk) plan_bulk_job(calendar, *job);
+  }
+}
+
+void BudgetedPlanner::price_small_lane(const Calendar& calendar, uint32_t deadline) {
+  const double utilization = small_utilization_.get_utilization() + bulk_utilization_.get_utilization();
+  prices_.reprice_positions(calendar, Lane::kSmall, down_, deadline, utilization < kMinBusyUtilization);
+}
+
+void BudgetedPlanner::plan_small_jobs(Calendar& calendar) {
   size_t request_count = 0;
-  for (const PlanJob* job : jobs) request_count += job->requests.size();
-  prices_.start_round(calendar, down_, deadline, request_count);
-  if (guarantee.deadline == Calendar::kMaxOffset) {
-    plan_by_price(calendar, jobs, /*plans_loads=*/true);
+  for (const PlanJob* job : small_jobs_) request_count += job->requests.size();
+  // This round's requests count, or else the backlog after a pause or a takeover would get the idle price.
+  small_utilization_.add_requests(calendar.get_round(), request_count);
+  uint32_t max_wait = 0;
+  for (const uint32_t wait : calendar.get_waits(Lane::kSmall)) max_wait = std::max(max_wait, wait);
+  const BatchGuarantee guarantee = find_guarantee(calendar, request_count, max_wait);
+  admission_.start_round(calendar.get_round(), max_wait);
+  // A short queue is full before its backlog makes a larger recovery set the cheaper one.
+  const uint32_t deadline = std::min(guarantee.deadline, small_jobs_.front()->queue_capacity - 1);
+  price_small_lane(calendar, deadline);
+  if (guarantee.deadline == PriceTable::kNoDeadline) {
+    plan_by_price(calendar, /*plans_loads=*/true);
     return;
   }
   if (guarantee.is_tight) {
     // Every usable position has the same price, so the solver's smallest sets are also the cheapest.
-    for (PlanJob* job : jobs) job->clear_result();
-    replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
-    for (const PlanJob* job : jobs) admission_.record_admission(*job, 0);
-  } else if (plan_by_price(calendar, jobs, /*plans_loads=*/false) > guarantee.deadline) {
-    replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
+    replan_with_disjoint_sets(calendar, guarantee.avoided);
+    for (const PlanJob* job : small_jobs_) admission_.record_admission(*job, 0);
+  } else if (plan_by_price(calendar, /*plans_loads=*/false) > guarantee.deadline) {
+    replan_with_disjoint_sets(calendar, guarantee.avoided);
   }
   // Loads get only the rounds that the guaranteed requests have left, so they delay no later batch either.
-  for (const PlanJob* job : jobs) list_delayed_rows(*job);
-  plan_loads(calendar, std::min(deadline, kMaxLookupOffset));
+  for (const PlanJob* job : small_jobs_) list_delayed_rows(calendar, *job);
+  plan_loads(calendar, Lane::kSmall, std::min(deadline, calendar.count_rounds(kMaxLookupQuanta)));
 }
 
-uint32_t BudgetedPlanner::plan_by_price(Calendar& calendar, std::span<PlanJob* const> jobs,
-                                        bool plans_loads) {
-  uint32_t last_offset = 0;
-  const auto plan = [&](PlanJob* job) {
-    last_offset = std::max(last_offset, plan_job(calendar, *job));
-    if (!plans_loads) return;
-    list_delayed_rows(*job);
-    plan_loads(calendar, std::min(job->queue_capacity - 1, kMaxLookupOffset));
-  };
+uint32_t BudgetedPlanner::plan_by_price(Calendar& calendar, bool plans_loads) {
   // The first job is the likeliest to be admitted, so the order starts at a pseudorandom index.
-  const auto visit_jobs = [&, start = mix_bits(calendar.get_round()) % jobs.size()](auto visitor) {
-    std::ranges::for_each(jobs.subspan(start), visitor);
-    std::ranges::for_each(jobs.first(start), visitor);
-  };
-  deferred_jobs_.clear();
-  visit_jobs([&](PlanJob* job) {
-    if (job->is_background) admission_.has_background_credit() ? plan(job) : deferred_jobs_.push_back(job);
-  });
-  lookup_jobs_.clear();
-  visit_jobs([&](PlanJob* job) {
-    if (!job->is_background) lookup_jobs_.push_back(job);
-  });
-  if (!std::ranges::is_sorted(lookup_jobs_, std::greater(), &PlanJob::refusal_count)) {
-    std::ranges::stable_sort(lookup_jobs_, std::greater(), &PlanJob::refusal_count);
+  const auto start = static_cast<ptrdiff_t>(mix_bits(calendar.get_round()) % small_jobs_.size());
+  std::ranges::rotate(small_jobs_, small_jobs_.begin() + start);
+  if (!std::ranges::is_sorted(small_jobs_, std::greater(), &PlanJob::refusal_count)) {
+    std::ranges::stable_sort(small_jobs_, std::greater(), &PlanJob::refusal_count);
   }
-  std::ranges::for_each(lookup_jobs_, plan);
-  std::ranges::for_each(deferred_jobs_, plan);
-  return last_offset;
-}
-
-uint32_t BudgetedPlanner::find_max_backlog(const Calendar& calendar) const {
-  const std::span<const uint16_t> backlogs = calendar.get_backlogs();
-  uint16_t max_backlog = 0;
-  for (const uint16_t backlog : backlogs) max_backlog = std::max(max_backlog, backlog);
-  return max_backlog;
+  uint32_t max_wait = 0;
+  for (PlanJob* job : small_jobs_) {
+    const uint32_t wait_limit = admission_.get_wait_limit(*job);
+    if (const uint32_t wait = try_grant_job(calendar, *job, wait_limit); wait <= wait_limit) {
+      admission_.record_admission(*job, job->wait_rounds = wait);
+    } else {
+      job->retry_after_rounds = admission_.record_refusal(*job, wait);
+    }
+    max_wait = std::max(max_wait, job->wait_rounds);
+    if (!plans_loads) continue;
+    list_delayed_rows(calendar, *job);
+    plan_loads(calendar, Lane::kSmall,
+               std::min(job->queue_capacity - 1, calendar.count_rounds(kMaxLookupQuanta)));
+  }
+  return max_wait;
 }
 
 BudgetedPlanner::BatchGuarantee BudgetedPlanner::find_guarantee(const Calendar& calendar,
-                                                                std::span<PlanJob* const> jobs,
-                                                                uint32_t max_backlog) const {
+                                                                size_t request_count,
+                                                                uint32_t max_wait) const {
   const size_t batch_size = layout_->get_parameters().batch_size;
-  size_t request_count = 0;
+  if (request_count > batch_size) return {};
   PositionSet unavailable = down_ | slow_;
-  for (const PlanJob* job : jobs) {
-    request_count += job->requests.size();
-    if (request_count > batch_size) return {};
-    unavailable |= job->excluded;
-  }
+  for (const PlanJob* job : small_jobs_) unavailable |= job->excluded;
   size_t count = request_count + unavailable.size();
   if (count > batch_size) return {};
 
   // While few positions have a backlog, treating them as down still proves a single round.
-  const std::span<const uint16_t> backlogs = calendar.get_backlogs();
+  const std::span<const uint32_t> waits = calendar.get_waits(Lane::kSmall);
   PositionSet avoided = unavailable;
-  for (size_t position = 0; position < backlogs.size(); ++position) {
-    if (backlogs[position] == 0 || unavailable.contains(position)) continue;
-    if (++count > batch_size) return {.deadline = max_backlog, .avoided = unavailable};
+  for (size_t position = 0; position < waits.size(); ++position) {
+    if (waits[position] == 0 || unavailable.contains(position)) continue;
+    if (++count > batch_size) return {.deadline = max_wait, .avoided = unavailable};
     avoided.insert(position);
   }
   return {.deadline = 0, .avoided = avoided, .is_tight = 4 * request_count > 3 * batch_size};
 }
 
-uint32_t BudgetedPlanner::plan_job(Calendar& calendar, PlanJob& job) {
-  job.clear_result();
+BulkAdmission::GroupLoad BudgetedPlanner::measure_load(const Calendar& calendar) const {
+  const std::span<const uint32_t> backlogs = calendar.get_waits(Lane::kBulk);
+  BulkAdmission::GroupLoad load{.position_count = std::max<uint32_t>(backlogs.size() - down_.size(), 1),
+                                .small_share = small_utilization_.get_utilization()};
+  uint64_t total_backlog = 0;
+  for (Position position = 0; position < backlogs.size(); ++position) {
+    total_backlog += down_.contains(position) ? 0 : backlogs[position];
+  }
+  load.mean_backlog = static_cast<double>(total_backlog) / load.position_count;
+  return load;
+}
+
+void BudgetedPlanner::plan_bulk_job(Calendar& calendar, PlanJob& job) {
+  bulk_admission_.start_job(calendar.get_round(), measure_load(calendar));
+  if (bulk_admission_.must_wait(job)) {
+    BATCHSTORE_PROBE("scheduler.bulk_job_queued");
+    job.retry_after_rounds = bulk_admission_.record_refusal(job, 0);
+    return;
+  }
+  prices_.reprice_positions(calendar, Lane::kBulk, down_, job.queue_capacity - 1, /*is_idle=*/false);
+  const uint32_t offset_limit = bulk_admission_.get_offset_limit(job);
+  if (const uint32_t offset = try_grant_job(calendar, job, offset_limit); offset <= offset_limit) {
+    bulk_admission_.record_admission(job);
+    bulk_utilization_.add_requests(calendar.get_round(), job.requests.size());
+    job.wait_rounds = bulk_admission_.estimate_wait(offset);
+  } else {
+    job.retry_after_rounds = bulk_admission_.record_refusal(job, offset);
+  }
+  list_delayed_rows(calendar, job);
+  if (delayed_rows_.empty()) return;
+  price_small_lane(calendar, job.queue_capacity - 1);
+  plan_loads(calendar, Lane::kBulk,
+             std::min(job.queue_capacity - 1, calendar.count_rounds(kMaxLookupQuanta)));
+}
+
+uint32_t BudgetedPlanner::try_grant_job(Calendar& calendar, PlanJob& job, uint32_t wait_limit) {
   if (++job_count_ % kJobsPerMinPrice == 0) prices_.refresh_min_price();
   const PositionSet excluded = job.excluded - down_;
   for (const Position position : excluded) prices_.exclude_position(position);
-  const uint32_t offset_limit = admission_.get_offset_limit(job);
-  const uint32_t last_offset = grant_cheapest_sets(calendar, job, offset_limit);
-  for (const Position position : excluded) prices_.update_price(position, calendar.get_backlogs()[position]);
-  if (last_offset <= offset_limit) {
-    admission_.record_admission(job, last_offset);
-    return last_offset;
-  }
-  release_grants(calendar, job);
-  job.retry_after_rounds = kMinRetryRounds + last_offset - std::min(last_offset, kHorizonRounds + 1);
-  if (!job.is_background) {
-    RetryPacer& pacer = job.progress.has_grants ? continuation_pacer_ : retry_pacer_;
-    job.retry_after_rounds = std::max(job.retry_after_rounds, pacer.assign_delay(calendar.get_round(), job));
-    admission_.record_refusal(job);
-  }
-  return 0;
+  const uint32_t last_wait = grant_cheapest_sets(calendar, job, wait_limit);
+  for (const Position position : excluded) prices_.update_price(calendar, position);
+  if (last_wait > wait_limit) release_grants(calendar, job);
+  return last_wait;
 }
 
-uint32_t BudgetedPlanner::grant_cheapest_sets(Calendar& calendar, PlanJob& job, uint32_t offset_limit) {
-  uint32_t last_offset = 0;
+uint32_t BudgetedPlanner::find_wait(const Calendar& calendar, const Source& source) const {
+  uint32_t wait = source.copy ? source.copy->wait : 0;
+  for (const Position position : source.set)
+    wait = std::max(wait, calendar.get_wait(position, prices_.get_lane()));
+  return wait;
+}
+
+uint32_t BudgetedPlanner::grant_cheapest_sets(Calendar& calendar, PlanJob& job, uint32_t wait_limit) {
+  uint32_t last_wait = 0;
   for (uint32_t index = 0; index < job.requests.size(); ++index) {
+    if (index % kRequestsPerMinPrice == kRequestsPerMinPrice - 1) prices_.refresh_min_price();
     HotRow* const row = job.hot_rows.empty() ? nullptr : job.hot_rows[index];
     Source source = row != nullptr ? select_hot_source(calendar, *row, job)
                                    : Source{selector_.select_set(job.requests[index], prices_.get_prices(),
                                                                  prices_.get_min_price(), job_count_)};
-    last_offset = std::max(last_offset,
-                           source.copy ? source.copy->round_offset : find_last_offset(calendar, source.set));
-    if (last_offset > offset_limit) {
-      if (row != nullptr) delayed_rows_.emplace_back(row, last_offset);
-      return last_offset;
+    last_wait = std::max(last_wait, find_wait(calendar, source));
+    if (last_wait > wait_limit) {
+      if (row != nullptr) delayed_rows_.emplace_back(row, last_wait);
+      return last_wait;
     }
     job.set_sizes.push_back(static_cast<uint16_t>(source.set.size()));
     take_set(calendar, source.set, job.grants);
@@ -174,88 +199,89 @@ uint32_t BudgetedPlanner::grant_cheapest_sets(Calendar& calendar, PlanJob& job, 
     source.copy->request = index;
     take_copy_round(calendar, job.copy_reads.emplace_back(*source.copy));
   }
-  return last_offset;
+  return last_wait;
 }
 
 BudgetedPlanner::Source BudgetedPlanner::select_hot_source(const Calendar& calendar, const HotRow& row,
                                                            const PlanJob& job) {
   const std::span<const float> prices = prices_.get_prices();
-  const std::optional<CopyRead> copy = copies_.find_earliest_copy(calendar, row, job);
+  const std::optional<CopyRead> copy = copies_.find_earliest_copy(calendar, prices_.get_lane(), row, job);
   const std::span<const Position> set =
       selector_.select_set(row.request, prices, prices_.get_min_price(), job_count_);
   float set_price = set.empty() ? kUnavailablePrice : 0;
   for (const Position position : set) set_price += prices[position];
   if (!copy) return {set};
-  const uint32_t bias = std::min(copy->round_offset, row.commit_count > 1 ? kWrittenRowCopyBiasRounds : 0);
-  return prices_.get_price(copy->round_offset - bias) <= set_price ? Source{.copy = copy} : Source{set};
+  const uint32_t bias =
+      std::min(copy->wait, row.commit_count > 1 ? calendar.count_rounds(kWrittenRowCopyBiasQuanta) : 0);
+  return prices_.get_price(copy->wait - bias) <= set_price ? Source{.copy = copy} : Source{set};
 }
 
 void BudgetedPlanner::take_set(Calendar& calendar, std::span<const Position> set,
                                std::vector<Grant>& grants) {
   for (const Position position : set) {
-    grants.push_back({position, calendar.take_next_round(position)});
-    prices_.update_price(position, calendar.get_backlogs()[position]);
+    grants.push_back({position, calendar.take_next_round(position, prices_.get_lane())});
+    prices_.update_price(calendar, position);
   }
 }
 
 void BudgetedPlanner::take_copy_round(Calendar& calendar, const CopyRead& read) {
-  copies_.take_round(calendar, read);
+  copies_.take_round(calendar, prices_.get_lane(), read);
   update_location_price(calendar, read.location);
 }
 
 void BudgetedPlanner::update_location_price(const Calendar& calendar, CopyLocation location) {
-  if (is_member_location(location))
-    prices_.update_price(static_cast<Position>(location), calendar.get_backlogs()[location]);
+  if (is_member_location(location)) prices_.update_price(calendar, static_cast<Position>(location));
 }
 
-void BudgetedPlanner::list_delayed_rows(const PlanJob& job) {
+void BudgetedPlanner::list_delayed_rows(const Calendar& calendar, const PlanJob& job) {
   if (job.hot_rows.empty()) return;
+  const uint32_t min_gain = calendar.count_rounds(kMinCopyGainQuanta);
   size_t first_grant = 0;
   for (size_t index = 0; index < job.set_sizes.size(); first_grant += job.set_sizes[index++]) {
     if (job.hot_rows[index] == nullptr || job.set_sizes[index] == 0) continue;
-    const uint32_t offset =
-        job.grants[first_grant].round_offset + (job.set_sizes[index] > 1 ? kMinCopyGainRounds : 0);
-    if (offset >= kMinCopyGainRounds) delayed_rows_.emplace_back(job.hot_rows[index], offset);
+    const Grant grant = job.grants[first_grant];
+    const uint32_t wait = grant.round_offset - calendar.count_overtaken_rounds(grant.position, job.lane) +
+                          (job.set_sizes[index] > 1 ? min_gain : 0);
+    if (wait >= min_gain) delayed_rows_.emplace_back(job.hot_rows[index], wait);
   }
   for (const CopyRead& read : job.copy_reads) {
-    if (read.round_offset >= kMinCopyGainRounds)
-      delayed_rows_.emplace_back(job.hot_rows[read.request], read.round_offset);
+    if (read.wait >= min_gain) delayed_rows_.emplace_back(job.hot_rows[read.request], read.wait);
   }
 }
 
-void BudgetedPlanner::plan_loads(Calendar& calendar, uint32_t offset_limit) {
+void BudgetedPlanner::plan_loads(Calendar& calendar, Lane delayed_lane, uint32_t wait_limit) {
   const PlanJob without_exclusions;
-  for (const auto& [row, read_offset] : delayed_rows_) {
-    const std::optional<CopyLocation> location = copies_.choose_new_location(calendar, *row, read_offset);
+  for (const auto& [row, read_wait] : delayed_rows_) {
+    const std::optional<CopyLocation> location =
+        copies_.choose_new_location(calendar, delayed_lane, *row, read_wait);
     if (!location) continue;
     ++job_count_;  // Prices may have fallen since the last job.
     const Source source = select_hot_source(calendar, *row, without_exclusions);
-    const uint32_t offset = source.copy ? source.copy->round_offset : find_last_offset(calendar, source.set);
-    if (offset > offset_limit || (source.set.empty() && !source.copy)) continue;
+    const uint32_t wait = find_wait(calendar, source);
+    if (wait > wait_limit || (source.set.empty() && !source.copy)) continue;
     take_set(calendar, source.set, loads_.emplace_back(PlannedLoad{row, *location, {}, source.copy}).grants);
     if (source.copy) take_copy_round(calendar, *source.copy);
-    copies_.add_copy(*row, *location, calendar.get_round() + offset);
+    copies_.add_copy(*row, *location, calendar.get_round() + wait);
   }
   delayed_rows_.clear();
 }
 
 void BudgetedPlanner::release_grants(Calendar& calendar, PlanJob& job) {
   for (const Grant grant : job.grants) {
-    calendar.release_round(grant.position, grant.round_offset);
-    prices_.update_price(grant.position, calendar.get_backlogs()[grant.position]);
+    calendar.release_round(grant.position, grant.round_offset, job.lane);
+    prices_.update_price(calendar, grant.position);
   }
   for (const CopyRead& read : job.copy_reads) {
-    copies_.release_round(calendar, read);
+    copies_.release_round(calendar, job.lane, read);
     update_location_price(calendar, read.location);
   }
   job.clear_result();
 }
 
-void BudgetedPlanner::replan_with_disjoint_sets(Calendar& calendar, std::span<PlanJob* const> jobs,
-                                                const PositionSet& avoided) {
+void BudgetedPlanner::replan_with_disjoint_sets(Calendar& calendar, const PositionSet& avoided) {
   BATCHSTORE_PROBE("scheduler_exact_solver");
   std::vector<SymbolRequest> requests;
-  for (PlanJob* job : jobs) {
+  for (PlanJob* job : small_jobs_) {
     if (job->retry_after_rounds != 0) continue;
     release_grants(calendar, *job);
     requests.insert(requests.end(), job->requests.begin(), job->requests.end());
@@ -263,11 +289,14 @@ void BudgetedPlanner::replan_with_disjoint_sets(Calendar& calendar, std::span<Pl
   std::vector<PositionSet> sets(requests.size());
   BATCHSTORE_CHECK(layout_->solve_batch(requests, avoided, sets));
   auto set = sets.begin();
-  for (PlanJob* job : jobs) {
+  for (PlanJob* job : small_jobs_) {
     if (job->retry_after_rounds != 0) continue;
     for (size_t i = 0; i < job->requests.size(); ++i, ++set) {
       const size_t first_grant = job->grants.size();
-      set->visit_members([&](Position position) { take_set(calendar, {&position, 1}, job->grants); });
+      set->visit_members([&](Position position) {
+        job->wait_rounds = std::max(job->wait_rounds, calendar.get_wait(position, Lane::kSmall));
+        take_set(calendar, {&position, 1}, job->grants);
+      });
       job->set_sizes.push_back(static_cast<uint16_t>(job->grants.size() - first_grant));
     }
   }

@@ -12,10 +12,11 @@
 
 namespace batchstore {
 
-// Counts halve at this interval, so one request per round gives a count of 64 to 128.
-inline constexpr Round kHalfLifeRounds = 64;
-// A row gets one source of one token per this count, and is tracked from half of it.
-inline constexpr uint32_t kCountPerCopy = 12;
+// Counts halve at this interval.
+inline constexpr uint32_t kHalfLifeQuanta = 64;
+// A row gets one source of one token per count of as many requests as this many quanta have rounds. It is
+// tracked from half of that.
+inline constexpr uint32_t kCopyCountQuanta = 12;
 
 struct HotCopy {
   CopyLocation location = 0;
@@ -47,7 +48,11 @@ class CopyDirectory {
   using RowDescriber = absl::FunctionRef<std::optional<HotRow>(const RowKey&)>;
 
   // `seed` must differ between all leaders, since copy ids derive from it.
-  CopyDirectory(uint32_t position_count, uint64_t seed) : position_count_(position_count), next_id_(seed) {}
+  CopyDirectory(uint32_t position_count, uint32_t quantum_rounds, uint64_t seed)
+      : position_count_(position_count), quantum_rounds_(quantum_rounds), next_id_(seed) {}
+
+  uint32_t get_half_life() const { return kHalfLifeQuanta * quantum_rounds_; }
+  uint32_t get_count_per_copy() const { return kCopyCountQuanta * quantum_rounds_; }
 
   // Counts the `rows` of all jobs of `round`, and then sets their `hot_rows`. These stay valid until the next
   // call or remove_tables.
@@ -82,6 +87,7 @@ class CopyDirectory {
   void decay_counts(uint32_t half_lives);
 
   uint32_t position_count_;
+  uint32_t quantum_rounds_;
   RequestSketch sketch_;
   absl::node_hash_map<RowKey, HotRow> rows_;
   std::vector<Location> locations_;

@@ -13,13 +13,14 @@ constexpr float kMinRoundTripsPerVersion = 8;
 // Each commit discards the copies outside the holders. So a row gets few enough of them that each serves many
 // reads per load, unless its request rate needs more. A load takes a round trip, so a row whose versions last
 // only a few gets none if its holders suffice.
-bool may_copy_outside_holders(const HotRow& row, uint32_t round_trip_rounds) {
+bool may_copy_outside_holders(const HotRow& row, const CopyDirectory& directory) {
   if (row.commit_count == 0) return true;
   const auto count = static_cast<float>(row.count);
+  const auto half_life = static_cast<float>(directory.get_half_life());
   // Two per request and round. Between its halvings, a count averages the requests of 1.5 half-lives.
-  const float required_copy_count = 2 * count / (1.5F * static_cast<float>(kHalfLifeRounds));
-  const float rounds_per_version = 2.0F * static_cast<float>(kHalfLifeRounds) / row.commit_count;
-  if (rounds_per_version < kMinRoundTripsPerVersion * static_cast<float>(round_trip_rounds) &&
+  const float required_copy_count = 2 * count / (1.5F * half_life);
+  const float rounds_per_version = 2.0F * half_life / row.commit_count;
+  if (rounds_per_version < kMinRoundTripsPerVersion * static_cast<float>(directory.get_round_trip()) &&
       required_copy_count <= static_cast<float>(row.holders.size())) {
     return false;
   }
@@ -56,19 +57,24 @@ uint32_t CopyPlanner::draw_below(size_t limit) {
   return static_cast<uint32_t>((mix_bits(++random_state_) >> 32U) * limit >> 32U);
 }
 
-inline uint32_t CopyPlanner::find_free_offset(const Calendar& calendar, CopyLocation location,
-                                              Round min_round) {
+inline CopyRead CopyPlanner::find_next_read(const Calendar& calendar, Lane lane, CopyLocation location,
+                                            Round min_round) {
   const Round round = calendar.get_round();
   const std::optional<Position> position = find_position(location);
   if (!position) {
     const ServerId server = get_auxiliary_server(location);
     Round lent = loans_.find_next_round(server, round);
     if (lent < min_round) lent = loans_.find_free_round(server, min_round);
-    return static_cast<uint32_t>(std::min<Round>(lent - round, kNoFreeRound));
+    const auto offset = static_cast<uint32_t>(std::min<Round>(lent - round, kNoFreeRound));
+    return {.location = location, .round_offset = offset, .wait = offset};
   }
-  const uint32_t backlog = calendar.get_backlog(*position);
-  if (round + backlog >= min_round) return backlog;
-  return static_cast<uint32_t>(calendar.find_free_round(*position, min_round) - round);
+  const auto min_wait = static_cast<uint32_t>(std::max(min_round, round) - round);
+  uint32_t offset = calendar.get_wait(*position, Lane::kBulk);
+  if (offset < min_wait)
+    offset = static_cast<uint32_t>(calendar.find_free_round(*position, min_round) - round);
+  return {.location = location,
+          .round_offset = offset,
+          .wait = std::max(offset - calendar.count_overtaken_rounds(*position, lane), min_wait)};
 }
 
 bool CopyPlanner::is_readable(const Calendar& calendar, const HotCopy& copy, const PlanJob& job) const {
@@ -81,34 +87,32 @@ bool CopyPlanner::is_readable(const Calendar& calendar, const HotCopy& copy, con
          std::ranges::find(job.excluded_locations, copy.location) == job.excluded_locations.end();
 }
 
-std::optional<CopyRead> CopyPlanner::find_earliest_copy(const Calendar& calendar, const HotRow& row,
-                                                        const PlanJob& job) {
-  CopyRead best{.round_offset = kNoFreeRound};
+std::optional<CopyRead> CopyPlanner::find_earliest_copy(const Calendar& calendar, Lane lane,
+                                                        const HotRow& row, const PlanJob& job) {
+  CopyRead best{.wait = kNoFreeRound};
   size_t index = draw_below(row.copies.size());
-  for (size_t count = std::min(row.copies.size(), kMaxScannedCopies); count > 0 && best.round_offset > 0;
-       --count) {
+  for (size_t count = std::min(row.copies.size(), kMaxScannedCopies); count > 0 && best.wait > 0; --count) {
     index = index + 1 < row.copies.size() ? index + 1 : 0;
     const HotCopy& copy = row.copies[index];
-    const uint32_t offset =
-        find_free_offset(calendar, copy.location, copy.is_confirmed ? Round{} : copy.ready_round);
-    if (offset < best.round_offset && is_readable(calendar, copy, job))
-      best = {.location = copy.location, .round_offset = offset};
+    const CopyRead read =
+        find_next_read(calendar, lane, copy.location, copy.is_confirmed ? Round{} : copy.ready_round);
+    if (read.wait < best.wait && is_readable(calendar, copy, job)) best = read;
   }
-  return best.round_offset == kNoFreeRound ? std::nullopt : std::optional(best);
+  return best.wait == kNoFreeRound ? std::nullopt : std::optional(best);
 }
 
-void CopyPlanner::take_round(Calendar& calendar, const CopyRead& read) {
+void CopyPlanner::take_round(Calendar& calendar, Lane lane, const CopyRead& read) {
   const Round round = calendar.get_round() + read.round_offset;
   if (!is_member_location(read.location)) directory_.count_auxiliary_reads(1);
   const std::optional<Position> position = find_position(read.location);
   if (!position) return loans_.take_round(get_auxiliary_server(read.location), round);
-  calendar.try_take_round(*position, round);
+  calendar.take_first_rounds(*position, {round, 1}, 1, lane);
 }
 
-void CopyPlanner::release_round(Calendar& calendar, const CopyRead& read) {
+void CopyPlanner::release_round(Calendar& calendar, Lane lane, const CopyRead& read) {
   if (!is_member_location(read.location)) directory_.count_auxiliary_reads(-1);
   const std::optional<Position> position = find_position(read.location);
-  if (position) return calendar.release_round(*position, static_cast<uint16_t>(read.round_offset));
+  if (position) return calendar.release_round(*position, read.round_offset, lane);
   loans_.release_round(get_auxiliary_server(read.location), calendar.get_round() + read.round_offset);
 }
 
@@ -131,17 +135,16 @@ bool CopyPlanner::has_plain_row(const HotRow& row, CopyLocation location) const 
          std::ranges::find(row.copies, location, &HotCopy::location) != row.copies.end();
 }
 
-std::optional<CopyLocation> CopyPlanner::choose_new_location(const Calendar& calendar, const HotRow& row,
-                                                             uint32_t read_offset) {
+std::optional<CopyLocation> CopyPlanner::choose_new_location(const Calendar& calendar, Lane lane,
+                                                             const HotRow& row, uint32_t read_wait) {
   const size_t source_count = row.copies.size() + (is_replicated_ ? row.holders.size() : 1);
-  if (row.count < source_count * kCountPerCopy) return std::nullopt;
+  if (row.count < source_count * directory_.get_count_per_copy()) return std::nullopt;
   // Each late read draws once, so a row gets copies as fast as it is requested.
-  const CopyLocation location =
-      draw_location(row, !may_copy_outside_holders(row, directory_.get_round_trip()));
+  const CopyLocation location = draw_location(row, !may_copy_outside_holders(row, directory_));
   // The tokens of servers other than members are lost unless copies use them.
-  const uint32_t min_gain = is_member_location(location) ? kMinCopyGainRounds : 0;
+  const uint32_t min_gain = is_member_location(location) ? calendar.count_rounds(kMinCopyGainQuanta) : 0;
   if (!directory_.accepts_load(location) ||
-      find_free_offset(calendar, location, 0) + min_gain > read_offset ||
+      find_next_read(calendar, lane, location, 0).wait + min_gain > read_wait ||
       (is_member_location(location) && avoided_.contains(location)) || has_plain_row(row, location)) {
     return std::nullopt;
   }

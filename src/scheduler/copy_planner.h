@@ -7,9 +7,9 @@
 
 namespace batchstore {
 
-// A copy is loaded only if it would have served a read this many rounds earlier. A coded read counts as that
+// A copy is loaded only if it would have served a read this much earlier. A coded read counts as that
 // late.
-inline constexpr uint32_t kMinCopyGainRounds = 2;
+inline constexpr uint32_t kMinCopyGainQuanta = 2;
 
 // A new copy on `location`, and the grants from which to load it: a recovery set, or else another copy.
 struct PlannedLoad {
@@ -27,10 +27,10 @@ struct Spare {
 
 class CopyPlanner {
  public:
-  CopyPlanner(const LayoutParameters& layout, uint64_t seed)
+  CopyPlanner(const LayoutParameters& layout, uint32_t quantum_rounds, uint64_t seed)
       : position_count_(layout.position_count),
         is_replicated_(layout.is_replicated),
-        directory_(layout.position_count, seed),
+        directory_(layout.position_count, quantum_rounds, seed),
         random_state_(~seed) {}
 
   CopyDirectory& get_directory() { return directory_; }
@@ -41,23 +41,25 @@ class CopyPlanner {
   void set_down_positions(const PositionSet& down, const PositionSet& slow);
 
   // Scans a bounded sample of the copies that `job` does not exclude. Leaves CopyRead::request 0.
-  std::optional<CopyRead> find_earliest_copy(const Calendar& calendar, const HotRow& row, const PlanJob& job);
-  void take_round(Calendar& calendar, const CopyRead& read);
-  void release_round(Calendar& calendar, const CopyRead& read);
+  std::optional<CopyRead> find_earliest_copy(const Calendar& calendar, Lane lane, const HotRow& row,
+                                             const PlanJob& job);
+  void take_round(Calendar& calendar, Lane lane, const CopyRead& read);
+  void release_round(Calendar& calendar, Lane lane, const CopyRead& read);
 
-  // Returns a location if `row`, whose last read waits `read_offset` rounds, should get another copy.
-  std::optional<CopyLocation> choose_new_location(const Calendar& calendar, const HotRow& row,
-                                                  uint32_t read_offset);
+  // Returns a location if `row`, whose last read waits `read_wait` rounds, should get another copy.
+  std::optional<CopyLocation> choose_new_location(const Calendar& calendar, Lane lane, const HotRow& row,
+                                                  uint32_t read_wait);
   // The copy's last source is read in `source_round`. Plans may name it from the expected end of its load.
   void add_copy(HotRow& row, CopyLocation location, Round source_round);
 
  private:
-  static constexpr uint32_t kNoFreeRound = UINT16_MAX;
+  static constexpr uint32_t kNoFreeRound = UINT32_MAX / 2;
 
   // Returns nullopt for a server whose rounds are not this group's to grant, unless they are lent.
   std::optional<Position> find_position(CopyLocation location) const;
   uint32_t draw_below(size_t limit);
-  uint32_t find_free_offset(const Calendar& calendar, CopyLocation location, Round min_round);
+  // Returns the first read of `location` that could be granted, and is not served before `min_round`.
+  CopyRead find_next_read(const Calendar& calendar, Lane lane, CopyLocation location, Round min_round);
   bool is_readable(const Calendar& calendar, const HotCopy& copy, const PlanJob& job) const;
   CopyLocation draw_location(const HotRow& row, bool requires_holder);
   bool has_plain_row(const HotRow& row, CopyLocation location) const;

@@ -24,7 +24,8 @@ struct LagEstimate {
 
 class LagTracker {
  public:
-  explicit LagTracker(uint32_t position_count) : records_(position_count) {}
+  explicit LagTracker(uint32_t position_count, uint32_t quantum_rounds = 1)
+      : quantum_rounds_(quantum_rounds), records_(position_count) {}
 
   // The offsets of `grants` count from `round`.
   void record_grants(Round round, std::span<const Grant> grants);
@@ -35,8 +36,13 @@ class LagTracker {
   Round get_round_trip() const { return round_trip_rounds_; }
 
  private:
+  // Read grants within one quantum from `round`.
+  struct Grants {
+    Round round = 0;
+    uint32_t count = 0;
+  };
   struct Record {
-    std::vector<Round> unreceived_rounds;  // Of read grants, in any order.
+    std::vector<Grants> unreceived_grants;  // In any order.
     Round newest_round = 0;
     Round report_round = 0;
     Round transit_rounds = 0;  // From a grant's round to the first report that could include it.
@@ -45,6 +51,7 @@ class LagTracker {
     double withheld_share = 0;
   };
 
+  uint32_t quantum_rounds_;
   std::vector<Record> records_;
   Round round_trip_rounds_ = 0;
   uint32_t shared_lag_ = 0;  // No round is withheld for this much of any lag.

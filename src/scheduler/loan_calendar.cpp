@@ -16,7 +16,7 @@ void LoanCalendar::add_loan(Round round, const GroupLoad& message, const LentRou
   if (std::exchange(server.term, message.term) != message.term) rounds.clear();
   rounds.erase(rounds.begin(), std::ranges::lower_bound(rounds, message.round));
   server.clock_offset = message.round - round;
-  for (const uint16_t offset : loan.offsets) release_round(loan.server, round + offset);
+  for (const uint32_t offset : loan.offsets) release_round(loan.server, round + offset);
   update_next_round(loan.server);
 }
 

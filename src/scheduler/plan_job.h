@@ -5,6 +5,7 @@
 
 #include "code/layout.h"
 #include "protocol/read_messages.h"
+#include "protocol/round_range.h"
 
 namespace batchstore {
 
@@ -20,13 +21,16 @@ struct CopyRead {
   uint32_t request = 0;
   CopyLocation location = 0;
   uint32_t round_offset = 0;  // From RoundScheduler::get_round.
+  uint32_t wait = 0;          // In rounds. It is below round_offset if the read overtakes others.
 };
 
 // One PlanRequest and its result. The vectors are cleared and refilled, so callers can reuse them.
 struct PlanJob {
   std::vector<SymbolRequest> requests;  // Patterns and positions must be valid for the layout.
   PositionSet excluded;                 // Avoided for this job only.
-  bool is_background = false;  // Repair: refused at a shorter backlog than lookups, but never starved.
+  Lane lane = Lane::kSmall;
+  bool is_background =
+      false;  // In the bulk lane. Refused at a shorter backlog than lookups, but never starved.
   uint32_t refusal_count = 0;  // Each refusal moves it forward in its round, and extends its horizon.
   uint32_t remaining_rounds = UINT32_MAX;  // Until its lookup times out.
   LookupProgress progress;
@@ -38,12 +42,13 @@ struct PlanJob {
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;
+  uint32_t wait_rounds = 0;         // Until the last read is expected to be served.
   std::vector<uint16_t> set_sizes;  // Per request; 0 if it is in copy_reads or not decodable.
   std::vector<Grant> grants;        // The recovery sets, concatenated. Offsets count from `round`.
   std::vector<CopyRead> copy_reads;
 
   void clear_result() {
-    retry_after_rounds = 0;
+    retry_after_rounds = wait_rounds = 0;
     set_sizes.clear();
     grants.clear();
     copy_reads.clear();

@@ -13,41 +13,45 @@ namespace batchstore {
 
 class PriceTable {
  public:
+  static constexpr uint32_t kNoDeadline = UINT32_MAX;
+
   explicit PriceTable(uint32_t position_count);
 
-  // From the next start_round, these positions are priced as if their backlog were longer.
+  // From the next reprice_positions, these positions are priced as if their wait were longer.
   void set_slow_positions(const PositionSet& slow);
 
-  // Reprices every position. Positions with a backlog above `deadline` become a last resort.
-  void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline,
-                   size_t request_count);
+  // Positions whose wait in `lane` is above `deadline` become a last resort. `is_idle` is ignored in the bulk
+  // lane.
+  void reprice_positions(const Calendar& calendar, Lane lane, const PositionSet& down, uint32_t deadline,
+                         bool is_idle);
+  Lane get_lane() const { return lane_; }
 
-  float get_price(uint32_t backlog) const {
-    return backlog > deadline_ ? kLastResortPrice : (this->*curve_)[std::min(backlog, kMaxPricedBacklog)];
+  float get_price(uint32_t wait) const {
+    return wait > deadline_ ? kLastResortPrice : (this->*curve_)[std::min(wait / step_rounds_, kLastStep)];
   }
-  void update_price(Position position, uint32_t backlog) {
-    prices_[position] = get_price(backlog + penalties_[position]);
+  void update_price(const Calendar& calendar, Position position) {
+    prices_[position] = get_price(calendar.get_wait(position, lane_) + penalties_[position] * step_rounds_);
   }
   void exclude_position(Position position);
 
   std::span<const float> get_prices() const { return prices_; }
-  // The least price at the last start_round or refresh_min_price.
+  // The least price at the last reprice_positions or refresh_min_price.
   float get_min_price() const { return min_price_; }
   void refresh_min_price();
 
  private:
-  static constexpr uint32_t kMaxPricedBacklog = 319;  // Keeps every curve below kLastResortPrice.
+  static constexpr uint32_t kLastStep = 319;  // Keeps every curve below kLastResortPrice.
   static constexpr float kLastResortPrice = 1e35F;
 
-  using PriceCurve = std::array<float, kMaxPricedBacklog + 1>;  // By backlog.
+  using PriceCurve = std::array<float, kLastStep + 1>;  // By the wait, in steps.
 
   PriceCurve busy_curve_{};
   PriceCurve idle_curve_{};
   PriceCurve PriceTable::*curve_ = &PriceTable::idle_curve_;
-  double utilization_ = 0;  // Recent requests per token.
-  Round round_ = 0;
+  Lane lane_ = Lane::kSmall;
+  uint32_t step_rounds_ = 1;
   std::vector<float> prices_;
-  std::vector<uint8_t> penalties_;  // In rounds.
+  std::vector<uint8_t> penalties_;  // In steps.
   float min_price_ = 0;
   uint32_t deadline_ = 0;
 };

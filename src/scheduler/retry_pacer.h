@@ -1,5 +1,5 @@
-// Gives refused lookups their retry rounds, in the order of refusal and at the token rate. This queues them
-// without holding them, and overload does not multiply the leader's requests. See journal/overload.md.
+// Gives refused small lookups their retry rounds, in the order of refusal and at the token rate. This queues
+// them without holding them, and overload does not multiply the leader's requests. See journal/overload.md.
 #pragma once
 
 #include <algorithm>
@@ -10,9 +10,10 @@ namespace batchstore {
 
 class RetryPacer {
  public:
-  static constexpr uint32_t kMaxDelayRounds = 1024;
+  static constexpr uint32_t kMaxDelayQuanta = 1024;
 
-  explicit RetryPacer(uint32_t position_count) : requests_per_round_(position_count) {}
+  RetryPacer(uint32_t position_count, uint32_t quantum_rounds)
+      : requests_per_round_(position_count), max_delay_rounds_(kMaxDelayQuanta * quantum_rounds) {}
 
   // Returns the rounds from `round` until the retry of `job`.
   uint32_t assign_delay(Round round, const PlanJob& job) {
@@ -21,7 +22,7 @@ class RetryPacer {
     const auto delay = static_cast<uint32_t>(queued_rounds_);
     if (delay >= job.remaining_rounds) return delay;  // It times out first.
     const double job_rounds = static_cast<double>(job.requests.size()) / requests_per_round_;
-    queued_rounds_ = std::min<double>(queued_rounds_ + job_rounds, kMaxDelayRounds);
+    queued_rounds_ = std::min(queued_rounds_ + job_rounds, max_delay_rounds_);
     return delay;
   }
 
@@ -29,6 +30,7 @@ class RetryPacer {
 
  private:
   double requests_per_round_;
+  double max_delay_rounds_;
   Round round_ = 0;
   double queued_rounds_ = 0;  // From round_ to the end of the last assigned retry.
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -21,6 +22,7 @@ struct SchedulerOptions {
   bool has_budget = true;
   uint64_t seed = 0;  // See CopyDirectory.
   uint32_t spare_count = 0;
+  uint32_t quantum_rounds = 1;  // See ReadBudget.
 };
 
 class RoundScheduler {
@@ -47,11 +49,11 @@ class RoundScheduler {
   }
   // Takes up to `count` rounds of `position`, spread over about the next `interval` rounds, for
   // another group. Returns their offsets from `round`.
-  std::vector<uint16_t> lend_rounds(Position position, Round round, uint32_t count, uint32_t interval);
+  std::vector<uint32_t> lend_rounds(Position position, Round round, uint32_t count, uint32_t interval);
 
-  // Appends to `rounds` up to `count` recent rounds before `round` that `position` was not granted. The
+  // Appends to `ranges` up to `count` recent rounds before `round` that `position` was not granted. The
   // server spends them on maintenance when it has spare tokens, so they cost readers nothing.
-  void claim_idle_rounds(Position position, Round round, uint32_t count, std::vector<Round>& rounds);
+  void claim_idle_rounds(Position position, Round round, uint32_t count, std::vector<RoundRange>& ranges);
 
   // Reserves up to `count` rounds of `position`, spread over about the next `interval` rounds, and
   // appends them to `rounds`. For maintenance that must proceed although the server is never idle.
@@ -62,21 +64,29 @@ class RoundScheduler {
   // `estimate.withheld_share` of the rest until the next call, which is due in `interval` rounds.
   void withhold_rounds(Position position, Round round, const LagEstimate& estimate, uint32_t interval);
 
-  // Returns how many rounds a new request for `position` would wait.
+  // Returns how many rounds a new bulk request for `position` would wait.
   uint32_t get_backlog(Position position, Round round) const;
+  uint32_t count_rounds(uint32_t quantum_count) const { return calendar_.count_rounds(quantum_count); }
   Round get_round() const { return calendar_.get_round(); }
 
  private:
   struct WithheldRounds {
-    std::vector<Round> rounds;  // Once past, they count as idle.
-    Round lag_end = 0;          // One past the last round that was withheld for lag.
-    Round share_end = 0;        // The share has been applied to all earlier rounds.
-    Round share_expiry = 0;     // The share applies to no later round.
+    std::vector<RoundRange> ranges;  // Once past, they count as idle.
+    Round lag_end = 0;               // One past the last round that was withheld for lag.
+    Round share_end = 0;             // The share has been applied to all earlier rounds.
+    Round share_expiry = 0;          // The share applies to no later round.
     double share = 0;
     double share_remainder = 0;
   };
 
-  void withhold_round(Position position, Round round);
+  // Returns the lane for rounds that are spread over time. Those behind bulk reads delay no small read yet.
+  Lane get_spread_lane(Position position) const {
+    return calendar_.count_overtaken_rounds(position, Lane::kSmall) == 0 ? Lane::kSmall : Lane::kBulk;
+  }
+  // Takes the first free round of `position` from `first` to `last`.
+  std::optional<Round> take_spread_round(Position position, Round first, Round last);
+  // Withholds up to `count` free rounds of `window`, and returns the end of the last, or else its start.
+  Round withhold_window(Position position, RoundRange window, uint64_t count, Lane lane);
   // Applies the share of `position` as far ahead as the calendar allows. advance_to continues from there.
   void withhold_share(Position position);
 
@@ -85,7 +95,7 @@ class RoundScheduler {
 
   PositionSet all_positions_;
   Calendar calendar_;
-  std::vector<WithheldRounds> withheld_{calendar_.get_backlogs().size()};  // By position.
+  std::vector<WithheldRounds> withheld_{all_positions_.size()};  // By position.
   PositionSet throttled_positions_;  // Their share has not been applied up to its expiry yet.
   std::variant<BudgetedPlanner, UnbudgetedPlanner> planner_;
 };

@@ -56,7 +56,7 @@ uint64_t resume_scan(std::span<const Position> members, SetSize set_size, const 
 
 float SetSelector::find_cheapest_set(SizeClass& size_class, const float* prices, uint64_t job_number) {
   const bool is_repeat = job_number != 0 && size_class.job_number == job_number;
-  const float accepted_price = size_class.min_price * kGrowthPerRound;
+  const float accepted_price = size_class.min_price * kGrowthPerStep;
   const auto scan = [&](auto set_size) {
     return is_repeat
                ? resume_scan(size_class.members, set_size, prices, size_class.last_start, accepted_price)

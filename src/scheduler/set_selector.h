@@ -13,9 +13,9 @@ namespace batchstore {
 // The price of a position that is down or excluded.
 inline constexpr float kUnavailablePrice = std::numeric_limits<float>::infinity();
 
-// The price doubles every 12 rounds of backlog, so a direct read waits up to 12 rounds longer than a pair
+// The price doubles every 12 steps of the wait, so a direct read waits up to 12 steps longer than a pair
 // would. Prices are products, not calls to exp, so that plans are identical on every machine.
-inline constexpr float kGrowthPerRound = 1.06F;
+inline constexpr float kGrowthPerStep = 1.06F;
 
 class SetSelector {
  public:
@@ -24,7 +24,7 @@ class SetSelector {
   // Returns the set with the least sum of `prices`, the smaller one on a tie, or an empty span if the symbol
   // is not decodable. `min_price` is a lower bound on `prices`. The span is valid until the next call.
   // No price may fall between calls with the same nonzero `job_number`. A repeated request then stops at the
-  // first set within one round of backlog of the least price of its size.
+  // first set within one step of the least price of its size.
   std::span<const Position> select_set(SymbolRequest request, std::span<const float> prices, float min_price,
                                        uint64_t job_number = 0) {
     if (!is_replicated_ && prices[request.position] <= min_coded_size_ * min_price) {

@@ -4,11 +4,15 @@
 
 #include "client/read/group_reader.h"
 #include "common/check.h"
+#include "config/read_budget.h"
 
 namespace batchstore::client {
 namespace {
 
-constexpr size_t kMinBudgetedPlanRows = 64;
+// A plan has up to the rows that its group serves in this time.
+constexpr size_t kSmallPlanQuanta = 2;
+constexpr size_t kBulkPlanQuanta = 128;
+constexpr size_t kMinSmallPlanRows = 64;
 // These keep the replies within the servers' send queues, and small rows within their read queues.
 constexpr size_t kWindowBytesPerServer = kMaxQueuedReplyBytes / 8;
 constexpr size_t kMaxWindowBytes = size_t{64} << 20U;
@@ -37,27 +41,46 @@ size_t FlowController::get_max_rows(const ReadOptions& options) {
          std::max(options.reply_bytes, kMinRowCost);
 }
 
-size_t FlowController::get_plan_rows(const ReadOptions& options) const {
-  if (config_.get_read_budget(options.table->spec.pool) == 0)
-    return std::min(get_max_rows(options) / 2, kMaxPlanItems);
-  // A row takes at most one read from each server, so such a plan fits an empty queue.
+size_t FlowController::get_plan_rows(const ReadOptions& options, Lane lane) const {
+  const size_t max_rows = std::min(get_max_rows(options) / 2, kMaxPlanItems);
+  const ReadBudget budget(compute_round_duration(config_.get_read_budget(options.table->spec.pool)),
+                          config_.limits);
+  if (!budget.is_limited()) return lane == Lane::kSmall ? std::min(max_rows, kMaxSmallLookupRows) : max_rows;
   const size_t server_count = options.table->layout->get_parameters().position_count;
-  return std::min<size_t>(std::clamp(2 * server_count, kMinBudgetedPlanRows, kMaxBudgetedPlanItems),
-                          config_.limits.queued_reads);
+  const size_t small_rows = budget.quantum_rounds * std::clamp(kSmallPlanQuanta * server_count,
+                                                               kMinSmallPlanRows, kMaxSmallLookupRows);
+  const size_t bulk_rows =
+      options.is_background ? small_rows : kBulkPlanQuanta * budget.quantum_rounds * server_count;
+  // A row takes at most one read from each server, so such a plan fits an empty queue.
+  return std::min<size_t>(
+      lane == Lane::kSmall ? std::min(small_rows, kMaxSmallLookupRows) : std::min(bulk_rows, max_rows),
+      budget.queued_reads);
+}
+
+// A small lookup needs one plan in each group.
+Lane FlowController::choose_lane(const Entry& call) const {
+  const size_t plan_rows = get_plan_rows(call.options, Lane::kSmall);
+  const bool is_small =
+      !call.options.is_background && call.options.target_count <= kMaxSmallLookupRows &&
+      std::ranges::all_of(call.parts, [&](const ReadPart& part) { return part.targets.size() <= plan_rows; });
+  return is_small ? Lane::kSmall : Lane::kBulk;
 }
 
 void FlowController::add_call(Entry& call) {
-  const size_t doubling_count = std::bit_width((call.options.target_count - 1) / kMaxBudgetedPlanItems);
-  const size_t size_index = std::min((doubling_count + 2) / 3, kSizeClassCount - 1);
+  const Lane lane = choose_lane(call);
+  const size_t doubling_count = std::bit_width((call.options.target_count - 1) / kMaxSmallLookupRows);
+  const size_t size_index =
+      std::clamp<size_t>((doubling_count + 2) / 3, lane == Lane::kSmall ? 0 : 1, kSizeClassCount - 1);
   call.class_index = call.options.is_background ? kSizeClassCount : size_index;
   SizeClass& size_class = size_classes_[call.class_index];
-  const size_t plan_rows = get_plan_rows(call.options);
+  const size_t plan_rows = get_plan_rows(call.options, lane);
   while (size_class.flows.size() < call.parts.size())
-    size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
+    size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxSmallLookupRows << (3 * size_index)));
   size_t plan_count = 1;
   for (const ReadPart& part : call.parts)
     plan_count = std::max(plan_count, (part.targets.size() + plan_rows - 1) / plan_rows);
   for (ReadPart& part : call.parts) {
+    part.lane = lane;
     part.flow = &size_class.flows[part.group];
     part.call_parts = call.parts;
     if (!call.options.is_background) part.progress.plan_count = static_cast<uint32_t>(plan_count);
@@ -96,7 +119,7 @@ const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_ove
     const CongestionWindow& window = part.flow->get_window();
     // Rows in a backoff count against their own call only.
     const size_t open_rows = std::max(window.get_open_cost(), part.admitted_count - part.done_count);
-    if (!readers_[part.group]->has_route() ||
+    if (!readers_[part.group]->has_route() || part.flow->has_queued_plans() ||
         open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows)) {
       return &part;
     }
@@ -105,14 +128,13 @@ const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_ove
 }
 
 bool FlowController::advance_call(Entry& call, bool is_overtaking) {
-  const size_t plan_rows = get_plan_rows(call.options);
+  const size_t plan_rows = get_plan_rows(call.options, call.parts.front().lane);
   while (find_blocked_part(call, is_overtaking) == nullptr) {
     call.has_started = true;
     bool has_more_steps = false;
     for (ReadPart& part : call.parts) {
-      const size_t row_count =
-          std::min({part.targets.size() - part.admitted_count, plan_rows,
-                    std::max(part.flow->get_window().get_size(), kMaxBudgetedPlanItems)});
+      const size_t row_count = std::min({part.targets.size() - part.admitted_count, plan_rows,
+                                         std::max(part.flow->get_window().get_size(), kMaxSmallLookupRows)});
       if (row_count == 0) continue;
       const size_t first_index = std::exchange(part.admitted_count, part.admitted_count + row_count);
       readers_[part.group]->start_targets(part, std::span(part.targets).subspan(first_index, row_count));

@@ -41,14 +41,15 @@ class FlowController {
   void schedule_steps();
 
   // Returns the most rows of one plan request.
-  size_t get_plan_rows(const ReadOptions& options) const;
+  size_t get_plan_rows(const ReadOptions& options, Lane lane) const;
   // Returns a part that keeps `call` from its next step, or null.
   const ReadPart* find_blocked_part(const Entry& call, bool is_overtaking = false) const;
 
  private:
   using CallsByTime = absl::btree_map<std::pair<Duration, CallId>, Entry*>;
 
-  // Lookups whose sizes differ by less than a factor of 8. A lookup waits only for those of its own class.
+  // The small lookups, or bulk lookups whose sizes differ by less than a factor of 8. A lookup waits only for
+  // those of its own class.
   struct SizeClass {
     bool has_calls() const { return !recent_calls.empty() || !overdue_calls.empty(); }
 
@@ -59,6 +60,7 @@ class FlowController {
   static constexpr size_t kSizeClassCount = 4;
 
   static size_t get_max_rows(const ReadOptions& options);
+  Lane choose_lane(const Entry& call) const;
   // Takes all the steps that the windows allow. Returns whether the call has none left.
   bool advance_call(Entry& call, bool is_overtaking);
   void advance_class(SizeClass& size_class);

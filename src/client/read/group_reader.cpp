@@ -56,6 +56,10 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
   context.flow_controller.add_group(*this);
 }
 
+ReadBudget GroupReader::get_budget() const {
+  return {context_.config.get_group_round_duration(group_), context_.config.limits};
+}
+
 void GroupReader::start_targets(ReadPart& part, std::span<ReadTarget> targets) {
   require_route();  // Resumes its failure detection, which stops while no call is in progress.
   ReadBatch& batch = batches_.create_batch(part);
@@ -158,9 +162,7 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
 void GroupReader::request_plan(ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
   // The limit falls when the cluster gets a read budget.
-  size_t plan_rows = context_.flow_controller.get_plan_rows(options);
-  if (budgeted_leader_id_ == leader_.get_view().leader_id)
-    plan_rows = std::min(plan_rows, kMaxBudgetedPlanItems);
+  const size_t plan_rows = context_.flow_controller.get_plan_rows(options, batch.get_part().lane);
   std::vector<ReadTarget*> excess_targets;
   for (ReadAttempt& attempt : std::views::reverse(batch.get_attempts())) {
     if (batch.get_open_count() <= plan_rows) break;
@@ -175,6 +177,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   request.table = options.table->spec.id;
   request.creation_id = options.table->spec.creation_id;
   request.extent_check = options.extent_check;
+  request.is_bulk = batch.get_part().lane == Lane::kBulk;
   request.is_background = options.is_background;
   request.refusal_count = batch.get_retry_state().refusal_count;
   request.progress = batch.get_part().progress;
@@ -236,12 +239,6 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       part.sink->complete_part(make_table_dropped_status(table));
       break;
     case ReplyCode::kInvalidArgument:
-      if (batch.get_attempts().size() > kMaxBudgetedPlanItems) {
-        budgeted_leader_id_ = leader_.get_view().leader_id;
-        leader_.refresh_view();
-        retrier_.repeat_lost_plan(batch);
-        break;
-      }
       part.sink->complete_part(
           {ErrorCode::kInvalidArgument,
            fmt::format("the leader of group {} rejected a plan request for table '{}'; check that the "
@@ -277,17 +274,18 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   }
   const Duration now = context_.runtime.get_time();
   const ReadOptions& options = batch.get_options();
-  const Duration round_duration = context_.config.get_group_round_duration(group_);
-  batch.begin_reading(plan, leader_.get_view(), now, round_duration);
-  const bool has_several_plans =
-      batch.get_part().targets.size() > context_.flow_controller.get_plan_rows(options);
+  const ReadBudget budget = get_budget();
+  batch.begin_reading(plan, leader_.get_view(), now, budget.round_duration);
+  const bool has_several_plans = batch.get_part().targets.size() >
+                                 context_.flow_controller.get_plan_rows(options, batch.get_part().lane);
   batch.plan.timing = batch.get_flow().record_plan(
       now, {.latency = now - batch.plan.request_time,
             .timeout = options.deadline - options.start_time,
-            .round_duration = round_duration,
-            .polling_period = get_polling_period(context_.config),
+            .quantum = budget.get_quantum(),
+            .polling_period = get_polling_period(budget),
             .backlog = batch.plan.last_round_time - now,
-            .is_bulk = has_several_plans || options.is_background,
+            .lane = batch.get_part().lane,
+            .is_background = options.is_background,
             .read_count = batch.get_reads().size(),
             .row_count = batch.get_attempts().size() + batch.get_cached_targets().size()});
   cache_.renew_claims(batch);
@@ -300,8 +298,8 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   ReadRetrier::watch_reads(batch);
   const ReadSender::Options send_options{
       .copy_grants = plan.copy_grants,
-      // With a read budget, a plan has about one row per server. A stream merges the requests of a large
-      // lookup's plans into one packet, however many replies they ask for.
+      // A stream merges the requests of a large lookup's plans into one packet, however many replies they ask
+      // for.
       .allows_datagrams = !has_several_plans || batch.get_part().batches.size() == 1,
       // The next plan may be in the same packet as this one, and name the same servers.
       .should_hold = !pending_plans_.empty()};

@@ -5,6 +5,7 @@
 
 #include "client/links/plan_channel.h"
 #include "client/read/read_retrier.h"
+#include "config/read_budget.h"
 
 namespace batchstore::client {
 
@@ -35,6 +36,7 @@ class GroupReader final : private PlanListener {
     cache::ChangeView cache_view;
   };
 
+  ReadBudget get_budget() const;
   // Call after each event of `batch`. Updates its window, and releases it if it is complete.
   void settle_batch(ReadBatch& batch);
   void release_batch(ReadBatch& batch);
@@ -65,9 +67,7 @@ class GroupReader final : private PlanListener {
   std::unique_ptr<Timer> queue_timer_;
   std::deque<BatchId> queued_batches_;
   std::deque<PendingPlan> pending_plans_;  // In the order sent.
-  // The leader that has refused a plan as too large. It has a read budget, whatever the last Topology says.
-  std::optional<uint64_t> budgeted_leader_id_;
-  PlanRequest plan_request_;  // Kept only for the capacity of its vectors.
+  PlanRequest plan_request_;               // Kept only for the capacity of its vectors.
 };
 
 }  // namespace batchstore::client

@@ -8,10 +8,11 @@
 
 #include "batchstore/error.h"
 #include "code/layout.h"
-#include "config/cluster_config.h"
+#include "config/read_budget.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "placement/table_spec.h"
+#include "protocol/round_range.h"
 #include "protocol/topology.h"
 
 namespace batchstore {
@@ -49,9 +50,11 @@ class PeerReader {
   virtual void cancel_call(CallId call) = 0;
 };
 
-// Exceeds the wait for the latest grant of a plan. The leader refuses a plan that would outlast its call, so
-// a call's timeout must include this, or lookups that keep the calendar full would starve it.
-inline Duration get_max_grant_delay(const ClusterConfig& config) { return 72 * config.get_round_duration(); }
+// Exceeds the wait for the latest grant of a plan in `lane`. The leader refuses a plan that would outlast its
+// call, so a call's timeout must include this, or lookups that keep the calendar full would starve it.
+inline Duration get_max_grant_delay(const ClusterConfig& config, Lane lane) {
+  return (lane == Lane::kSmall ? 72 : 512) * ReadBudget(config).get_quantum();
+}
 
 // The reader has no cache. `config`, `runtime` and `network` must outlive it.
 std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,

@@ -17,7 +17,12 @@ void ReadBatch::assign_part(BatchId id, ReadPart& part, const RetryState& retry)
   retry_ = retry;
 }
 
+void ReadBatch::set_appointment(bool has_appointment) {
+  get_flow().count_queued_plans(int{has_appointment} - int{std::exchange(has_appointment_, has_appointment)});
+}
+
 void ReadBatch::clear() {
+  set_appointment(false);
   get_flow().get_window().remove_open_cost(std::exchange(window_row_count_, 0));
   get_options().phase_timer->set_wait(wait_, Wait::kNone);
   phase_ = Phase::kDelayed;
@@ -41,6 +46,8 @@ void ReadBatch::update_window() {
   CongestionWindow& window = get_flow().get_window();
   window.remove_open_cost(std::exchange(window_row_count_, row_count));
   window.add_open_cost(row_count);
+  set_appointment(part_->lane == Lane::kBulk && phase_ != Phase::kReading && retry_.refusal_count != 0 &&
+                  retry_.cause == RetryCause::kBusy);
   get_options().phase_timer->set_wait(wait_, get_wait());
 }
 
@@ -166,6 +173,13 @@ void ReadBatch::begin_reading(const PlanReply& reply, const GroupView& view, Dur
   const size_t scratch_bytes = part_->sink->get_scratch_bytes(false);
   std::byte* const scratch =
       scratch_bytes == 0 ? nullptr : scratch_buffers_.emplace_back(scratch_bytes * attempts_.size()).data();
+  uint32_t last_offset = 0;
+  for (const Grant grant : reply.grants) last_offset = std::max<uint32_t>(last_offset, grant.round_offset);
+  for (const CopyGrant& grant : reply.copy_grants) last_offset = std::max(last_offset, grant.round_offset);
+  // The reads are expected in the order of their rounds, and the last after wait_rounds.
+  const Duration wait = reply.wait_rounds * round_duration;
+  const Duration time_per_offset = wait / std::max(last_offset, 1U);
+  plan.overtaking_delay = std::max(wait - last_offset * round_duration, Duration{});
   std::span<const Grant> grants = reply.grants;
   auto copy = reply.copy_grants.begin();
   for (uint32_t index = 0; index < attempts_.size(); ++index) {
@@ -178,14 +192,15 @@ void ReadBatch::begin_reading(const PlanReply& reply, const GroupView& view, Dur
       attempt.min_version = copy->min_version;
       reads_.push_back({.attempt = index,
                         .source = {copy->server, kCopyPosition},
-                        .round_time = now + copy->round_offset * round_duration});
+                        .round_time = now + copy->round_offset * time_per_offset});
       ++copy;
     }
     for (const Grant& grant : grants.first(reply.set_sizes[index])) {
-      reads_.push_back({.attempt = index,
-                        .source = {view.members[grant.position].server, grant.position},
-                        .round_time = now + grant.round_offset * round_duration,
-                        .round_offset = grant.round_offset});
+      reads_.push_back(
+          {.attempt = index,
+           .source = {view.members[grant.position].server, static_cast<Position>(grant.position)},
+           .round_time = now + uint32_t{grant.round_offset} * time_per_offset,
+           .round_offset = grant.round_offset});
     }
     grants = grants.subspan(reply.set_sizes[index]);
     attempt.set_size = static_cast<uint16_t>(reads_.size() - attempt.first_read);
@@ -195,9 +210,8 @@ void ReadBatch::begin_reading(const PlanReply& reply, const GroupView& view, Dur
   plan.round = reply.round;
   plan.readable = reply.readable;
   plan.pins = reply.pins;
-  plan.arrival_time = plan.last_round_time = now;
-  for (const SymbolRead& read : reads_)
-    plan.last_round_time = std::max(plan.last_round_time, read.round_time);
+  plan.arrival_time = now;
+  plan.last_round_time = now + last_offset * time_per_offset;
 }
 
 }  // namespace batchstore::client

@@ -11,8 +11,8 @@ struct SymbolRead {
   uint32_t attempt = 0;    // Into ReadBatch::get_attempts.
   uint32_t next_read = 0;  // The next from the same server; the last refers to itself.
   ReadSource source;
-  Duration round_time{};      // When its granted round starts, or when a hedge was sent.
-  uint16_t round_offset = 0;  // Of a symbol's grant.
+  Duration round_time{};      // When it is expected to get its token, or when a hedge was sent.
+  uint32_t round_offset = 0;  // Of a symbol's grant.
   bool is_datagram = false;   // It may be lost without a disconnection.
   bool is_answered = false;
 };
@@ -43,6 +43,7 @@ struct BatchPlan {
   bool is_continuation = false;  // The request had LookupProgress::has_grants.
   Duration arrival_time{};
   Duration last_round_time{};
+  Duration overtaking_delay{};  // By which last_round_time follows the start of the last granted round.
   PlanTiming timing;
   Duration loss_timeout{};  // A datagram that is unanswered this long after its round is abandoned.
   cache::Stamp stamp = 0;
@@ -130,6 +131,8 @@ class ReadBatch {
   std::vector<BatchId> successors;  // The batches that collect its failed attempts.
 
  private:
+  void set_appointment(bool has_appointment);
+
   Wait get_wait() const;
 
   std::unique_ptr<Timer> timer_;
@@ -139,6 +142,7 @@ class ReadBatch {
   Wait wait_ = Wait::kNone;
   bool excludes_suspects_ = false;
   bool is_unconfirmed_ = false;
+  bool has_appointment_ = false;  // As counted by ReadFlow::count_queued_plans.
   RetryState retry_;
   size_t open_count_ = 0;
   size_t window_row_count_ = 0;

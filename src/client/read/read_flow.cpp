@@ -6,11 +6,12 @@
 namespace batchstore::client {
 namespace {
 
-// The latency bound. Small lookups may fill most of it with backlog, since the leader refuses the rest. Bulk
-// reads leave it to them, and keep only enough for the planner to prefer direct reads.
-constexpr uint32_t kLatencyBoundRounds = 50;
-constexpr uint32_t kTargetBacklogRounds = 40;
-constexpr uint32_t kBulkBacklogRounds = 12;
+// The latency bound. Small lookups may fill most of it with backlog, since the leader refuses the rest.
+// Background reads keep only enough for the planner to prefer direct reads. The leader alone limits the other
+// bulk reads.
+constexpr uint32_t kLatencyBoundQuanta = 50;
+constexpr uint32_t kTargetBacklogQuanta = 40;
+constexpr uint32_t kBackgroundBacklogQuanta = 12;
 
 // Unlike a mean, a quantile ignores the paused servers, as long as they get fewer reads than it leaves out.
 constexpr double kLatencyQuantile = 0.8;
@@ -24,18 +25,20 @@ constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   plan_base_.add_sample(now, plan.latency);
   polling_period_ = plan.polling_period;
-  has_read_budget_ = plan.round_duration != Duration{};
+  is_urgent_ = plan.quantum != Duration{} && plan.lane == Lane::kSmall;
   // The first plan may have waited for a takeover.
   if (read_quantile_ == Duration{}) read_quantile_ = std::min(plan.latency, kTargetQueueDelay);
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
   const Duration queue_target =
-      std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * plan.round_duration), plan.timeout / 4);
+      std::min(std::max(kTargetQueueDelay, kLatencyBoundQuanta * plan.quantum), plan.timeout / 4);
+  const bool limits_backlog = plan.lane == Lane::kSmall || plan.is_background;
   return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
           // Jitter grows with the length of the path, and must not count as a queue.
           .target_delay = std::clamp(2 * base_latency, queue_target, plan.timeout / 4),
           .loss_margin = 2 * queue_target,
           .max_window_factor = compute_window_factor(
-              plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * plan.round_duration,
+              limits_backlog ? plan.backlog : Duration{},
+              (plan.is_background ? kBackgroundBacklogQuanta : kTargetBacklogQuanta) * plan.quantum,
               base_latency),
           .read_count = plan.read_count,
           .row_count = plan.row_count};
@@ -75,7 +78,7 @@ Duration ReadFlow::get_hedge_delay() const {
 }
 
 Urgency ReadFlow::get_urgency() const {
-  if (has_read_budget_) return Urgency::kImmediate;  // A deferred read would miss its round.
+  if (is_urgent_) return Urgency::kImmediate;
   // A much faster batch shows that the load has ended. The longest reply deferral is subtracted, so that
   // deferrals cannot sustain themselves.
   const Duration latency =

@@ -4,6 +4,7 @@
 
 #include "client/flow/congestion_window.h"
 #include "io/network.h"
+#include "protocol/round_range.h"
 
 namespace batchstore::client {
 
@@ -26,13 +27,18 @@ class ReadFlow {
   // Its costs are rows.
   CongestionWindow& get_window() { return window_; }
 
+  // A bulk plan that the leader has refused has an appointment in its queue. No other starts meanwhile.
+  void count_queued_plans(int change) { queued_plan_count_ += change; }
+  bool has_queued_plans() const { return queued_plan_count_ != 0; }
+
   struct PlanSample {
     Duration latency{};
     Duration timeout{};         // Of the call.
-    Duration round_duration{};  // 0 without a read budget.
+    Duration quantum{};         // 0 without a read budget.
     Duration polling_period{};  // Of the servers.
-    Duration backlog{};         // Until the last granted round.
-    bool is_bulk = false;       // The call needs several plans in this group, or has background priority.
+    Duration backlog{};         // Until the last read is expected.
+    Lane lane = Lane::kSmall;
+    bool is_background = false;
     size_t read_count = 0;
     size_t row_count = 0;
   };
@@ -60,7 +66,8 @@ class ReadFlow {
   BaseLatency plan_base_;
   BaseLatency read_base_;
   Duration polling_period_{};
-  bool has_read_budget_ = false;
+  bool is_urgent_ = false;  // A deferred read would miss its round.
+  int queued_plan_count_ = 0;
   Duration read_quantile_{};  // 0 before the first plan.
   Duration plan_delay_mean_{};
   Duration batch_mean_{};

@@ -9,6 +9,7 @@
 #include "client/read/read_flow.h"
 #include "client/table_context.h"
 #include "protocol/read_messages.h"
+#include "protocol/round_range.h"
 
 namespace batchstore::client {
 
@@ -102,6 +103,7 @@ struct ReadPart {
   const ReadOptions* options = nullptr;
   ReadSink* sink = nullptr;
   GroupId group = 0;
+  Lane lane = Lane::kSmall;
   ReadFlow* flow = nullptr;
   std::span<ReadPart> call_parts;  // Includes this one.
   LookupProgress progress;         // Equal in all of them.

@@ -60,7 +60,9 @@ void ReadRetrier::repeat_lost_plan(ReadBatch& batch) {
 
 // The leader spaces the retries of lookups itself, so backoff or jitter would only reorder them.
 void ReadRetrier::repeat_refused_plan(ReadBatch& batch, Duration delay) {
-  batch.get_flow().get_window().record_overload(batch.get_open_count());
+  // A smaller window would split a bulk lookup into more plans, each of which costs every server a request.
+  if (batch.get_part().lane == Lane::kSmall || batch.get_options().is_background)
+    batch.get_flow().get_window().record_overload(batch.get_open_count());
   RetryState retry = batch.get_retry_state();
   retry.cause = RetryCause::kBusy;
   if (batch.get_options().is_background) {

@@ -7,8 +7,8 @@ namespace {
 constexpr size_t kMinReplyCost = 1024;
 
 auto get_shared_fields(const ReadRequest& request) {
-  return std::tie(request.table, request.position, request.with_versions, request.is_hedge, request.term,
-                  request.read_index);
+  return std::tie(request.table, request.position, request.with_versions, request.is_hedge, request.is_bulk,
+                  request.term, request.read_index);
 }
 
 size_t count_reads(const ReadRequest& request) { return request.items.size() + request.copy_items.size(); }
@@ -38,6 +38,7 @@ void ReadSender::send_reads(ReadBatch& batch, const Options& options,
   request_.table = batch.get_options().table->spec.id;
   request_.with_versions = batch.get_options().with_versions;
   request_.is_hedge = options.first_read != 0;
+  request_.is_bulk = batch.get_part().lane == Lane::kBulk;
   request_.read_index = batch.plan.read_index;
   for (const ServerId server : used_servers_) send_server_reads(batch, server, options);
 }
@@ -101,8 +102,8 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   const BatchPlan& plan = batch.plan;
   request_.lifetime = batch.get_options().deadline - plan.request_time;
   if (request_.is_datagram) {
-    request_.lifetime =
-        std::min(request_.lifetime, plan.arrival_time - plan.request_time + plan.loss_timeout);
+    request_.lifetime = std::min(
+        request_.lifetime, plan.arrival_time - plan.request_time + plan.overtaking_delay + plan.loss_timeout);
     for (SymbolRead* const read : request_reads_) read->is_datagram = true;
     path.outstanding_count += static_cast<uint32_t>(request_reads_.size());
     const Urgency urgency = batch.get_flow().get_urgency();

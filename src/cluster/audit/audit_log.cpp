@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/compile.h>
 
+#include "config/read_budget.h"
 #include "config/text_file.h"
 
 namespace batchstore {
@@ -25,7 +26,7 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::open(
   log->file_ =
       FileDescriptor(::open(log->path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode));
   log->server_name_ = server.name;
-  log->token_burst_ = config.limits.token_burst;
+  log->limits_ = config.limits;
   log->round_duration_ = config.get_group_round_duration(server.group);
   if (!log->file_.is_open() || !write_fully(log->file_.get(), log->format_header())) {
     return absl::ErrnoToStatus(errno, "cannot write " + log->path_.string());
@@ -39,7 +40,7 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::open(
 // The leading newline ends a line that a crash has torn.
 std::string AuditLog::format_header() const {
   return fmt::format("\n{}{} server={} round_ns={} token_burst={}\n", kAuditHeaderPrefix, kAuditFormatVersion,
-                     server_name_, round_duration_.count(), token_burst_);
+                     server_name_, round_duration_.count(), ReadBudget(round_duration_, limits_).token_burst);
 }
 
 void AuditLog::append_entry(const AuditEntry& entry) {

@@ -38,7 +38,7 @@ class AuditLog {
   std::filesystem::path path_;
   FileDescriptor file_;
   std::string server_name_;
-  uint32_t token_burst_ = 0;
+  Limits limits_;
   Duration round_duration_{};
   std::string buffer_;
   std::unique_ptr<Timer> flush_timer_;

@@ -1,12 +1,13 @@
 #include "server/read/copy_loader.h"
 
+#include "config/read_budget.h"
 #include "protocol/row_record.h"
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kMaxCopyLoads = 256;
-constexpr int kLoadTimeoutRounds = 128;  // Twice the latest grant of a source.
+constexpr int kLoadTimeoutQuanta = 128;  // Twice the latest grant of a source.
 
 }  // namespace
 
@@ -27,7 +28,7 @@ CopyLoader::CopyLoader(const ServerEnvironment& environment)
 
 Duration CopyLoader::get_timeout() const {
   const ClusterConfig& config = environment_.config;
-  return kLoadTimeoutRounds * config.get_round_duration() + config.timing.get_blocking_timeout();
+  return kLoadTimeoutQuanta * ReadBudget(config).get_quantum() + config.timing.get_blocking_timeout();
 }
 
 void CopyLoader::start_load(CopyLoad message, RecordCallback on_record) {

@@ -1,6 +1,7 @@
 #include "server/read/copy_store.h"
 
 #include "common/check.h"
+#include "config/read_budget.h"
 #include "protocol/row_record.h"
 
 namespace batchstore {
@@ -115,7 +116,7 @@ bool CopyStore::try_finish_wait(CopyId id, Waiter& waiter) {
 void CopyStore::wait_for_copy(CopyId id, Version min_version, ReadyCallback on_ready) {
   Waiter waiter{min_version, Duration::max(), std::move(on_ready)};
   if (try_finish_wait(id, waiter)) return;
-  if (waiter_count_ >= environment_.config.limits.queued_reads) return waiter.on_ready(std::nullopt);
+  if (waiter_count_ >= ReadBudget(environment_.config).queued_reads) return waiter.on_ready(std::nullopt);
   BATCHSTORE_PROBE("copy.read_awaits_load");
   waiter.deadline = environment_.runtime.get_time() + loader_.get_timeout();
   waiters_[id].push_back(std::move(waiter));

@@ -1,17 +1,13 @@
 #include "server/read/read_service.h"
 
+#include <numeric>
+
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
 namespace {
 
-using ReplyHead = std::array<std::byte, kSymbolReplyHeadBytes>;
-
-ReplyHead encode_reply_head(uint64_t tag, ReplyCode code, size_t symbol_bytes) {
-  ReplyHead head{};
-  wire::encode_into(head.data(), SymbolReply::kType, tag, code, static_cast<uint32_t>(symbol_bytes));
-  return head;
-}
+constexpr size_t kMaxRetainedItems = 65536;
 
 // Epoch 0 is that of no plan. Such a read asks for the stored symbol.
 bool is_restored_after(const GroupView& view, TableId table, Epoch epoch) {
@@ -21,200 +17,241 @@ bool is_restored_after(const GroupView& view, TableId table, Epoch epoch) {
          });
 }
 
+bool is_well_formed(const ReadRequest& request) {
+  return request.items.size() + request.copy_items.size() <= kMaxPlanItems &&
+         std::ranges::is_sorted(request.pins, {}, &Pin::item) &&
+         std::ranges::all_of(request.pins, [&](const Pin& pin) {
+           return pin.item < request.items.size() && pin.slot < kMaxSlots;
+         });
+}
+
 }  // namespace
 
 bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
-  if (!decode_message(frame, request_) || request_.items.size() + request_.copy_items.size() > kMaxPlanItems)
-    return false;
-  const Duration now = context_.get_time();
-  start_copy_reads(connection, now);
-  if (request_.items.empty()) return request_.pins.empty();
-  // The plan's view may have switched the table to a snapshot.
-  const bool may_be_restored = get_stamp_epoch(request_.read_index) > context_.get_epoch() &&
-                               context_.state.get_view().has_pending_restore(request_.table);
-  const ReplyCode access = may_be_restored
-                               ? ReplyCode::kRetry
-                               : check_access(request_.table, request_.position, request_.read_index);
-  const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
-  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
-  auto pin = request_.pins.begin();
-  for (size_t index = 0; index < request_.items.size(); ++index) {
-    const ReadItem& item = request_.items[index];
-    Read read{connection,
-              item.tag,
-              {request_.table, item.stripe},
-              request_.read_index,
-              now,
-              request_.position,
-              request_.with_versions,
-              request_.is_datagram,
-              request_.term,
-              request_.lifetime,
-              request_.is_hedge};
-    const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, item.stripe);
-    for (; pin != request_.pins.end() && pin->item <= index; ++pin) {
-      if (pin->item != index || pin->slot >= kMaxSlots) return false;
-      if (is_valid && context_.get_own_slots(*table, item.stripe).contains(pin->slot)) {
-        read.pins.push_back(*pin);
-      }
-    }
-    if (is_valid) {
-      admit_read(std::move(read), item.round);
-    } else {
-      send_error(read, access == ReplyCode::kOk ? ReplyCode::kInvalidArgument : access);
-    }
-  }
-  return pin == request_.pins.end();
-}
-
-// A read passes the gate only once its copy is here, so that its token is spent when its reply leaves.
-void ReadService::start_copy_reads(ConnectionId connection, Duration arrival_time) {
-  for (const CopyReadItem& item : request_.copy_items) {
-    Read read{.connection = connection,
-              .tag = item.tag,
-              .arrival_time = arrival_time,
-              .is_datagram = request_.is_datagram,
-              .term = request_.term,
-              .lifetime = request_.lifetime,
-              .copy = item.copy,
-              .min_version = item.min_version};
-    copies_.wait_for_copy(
-        item.copy, item.min_version,
-        [this, read = std::move(read), round = item.round](std::optional<StripeKey> stripe) mutable {
-          if (!stripe) return send_copy(read, {});
-          read.stripe = *stripe;
-          admit_read(std::move(read), round);
-        });
-  }
-}
-
-void ReadService::send_copy(const Read& read, Bytes record) {
-  if (record.empty()) {
-    BATCHSTORE_PROBE("copy.read_refused");
-    ++status_.failed_copy_reads;
-    return send_error(read, ReplyCode::kUnavailable);
-  }
-  send_reply(read, ReplyCode::kOk, record);
-  status_.read_latency.add_sample(context_.get_time() - read.arrival_time);
-}
-
-// Answers the whole request from the symbol cache's memory, or else does nothing and returns false.
-bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEntry& table,
-                                          Duration arrival_time) {
-  Network& network = context_.environment.network;
-  const size_t reply_bytes = request_.items.size() * table.record_bytes;
-  if (!gate_.admits_all_reads(request_.term) || !request_.pins.empty() || request_.with_versions ||
-      context_.state.has_unfinished_restore(request_.table) ||
-      network.get_queued_bytes(connection) + reply_bytes > kMaxQueuedReplyBytes) {
-    return false;
-  }
-  SymbolStore& store = replica_.get_store();
-  for (const ReadItem& item : request_.items) store.prefetch_cached_symbol(request_.table, item.stripe);
-  absl::InlinedVector<ReplyHead, kMaxFramesPerSend> heads(request_.items.size());
-  absl::InlinedVector<SplitFrame, kMaxFramesPerSend> replies;
-  for (const ReadItem& item : request_.items) {
-    if (!context_.is_own_stripe(table, item.stripe)) return false;
-    const Bytes symbol = store.find_cached_symbol(request_.table, item.stripe, ReadMode::kCached);
-    if (symbol.empty() || context_.state.get_ledger().has_deltas({request_.table, item.stripe})) return false;
-    heads[replies.size()] = encode_reply_head(item.tag, ReplyCode::kOk, table.record_bytes);
-    replies.push_back({heads[replies.size()], symbol.first(table.record_bytes)});
-  }
-  const Duration latency = context_.get_time() - arrival_time;
-  for (const ReadItem& item : request_.items) {
-    gate_.admit_read(request_.term, item.round, {request_.table, item.stripe});
-    status_.read_latency.add_sample(latency);
-  }
-  if (!request_.is_datagram || !network.try_send_datagram(connection, replies, Urgency::kImmediate)) {
-    network.send_frames(connection, replies);
-  }
+  if (!decode_message(frame, request_) || !is_well_formed(request_)) return false;
+  const Header header{.destination = {connection, request_.is_datagram},
+                      .table = request_.table,
+                      .position = request_.position,
+                      .with_versions = request_.with_versions,
+                      .is_hedge = request_.is_hedge,
+                      .lane = request_.is_bulk ? Lane::kBulk : Lane::kSmall,
+                      .term = request_.term,
+                      .read_index = request_.read_index,
+                      .lifetime = request_.lifetime,
+                      .arrival_time = context_.get_time()};
+  is_handling_request_ = true;
+  if (!request_.copy_items.empty()) add_copy_reads(header);
+  if (!request_.items.empty()) add_symbol_reads(header);
+  is_handling_request_ = false;
+  replies_.flush_replies();
   return true;
 }
 
-ReplyCode ReadService::check_access(TableId table_id, Position position, CommitIndex read_index) const {
-  if (!context_.session.is_serving() || position != context_.state.get_position()) {
+ReplyCode ReadService::check_access(const Header& header) const {
+  if (!context_.session.is_serving() || header.position != context_.state.get_position()) {
     return ReplyCode::kUnavailable;
   }
-  const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
-  if (table == nullptr) return context_.state.get_tables().get_missing_table_code(table_id);
+  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
+  if (table == nullptr) return context_.state.get_tables().get_missing_table_code(header.table);
   // The client would attribute a restored symbol to the plan's side of the restore.
-  if (is_restored_after(context_.state.get_view(), table_id, get_stamp_epoch(read_index)))
+  if (is_restored_after(context_.state.get_view(), header.table, get_stamp_epoch(header.read_index)))
     return ReplyCode::kRetry;
   return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
 }
 
-void ReadService::admit_read(Read read, Round round) {
-  if (device_read_count_ >= context_.environment.config.limits.queued_reads ||
-      context_.environment.network.get_queued_bytes(read.connection) > kMaxQueuedReplyBytes) {
-    return send_error(read, ReplyCode::kBusy);
+void ReadService::add_symbol_reads(const Header& header) {
+  // The plan's view may have switched the table to a snapshot.
+  const bool may_be_restored = get_stamp_epoch(header.read_index) > context_.get_epoch() &&
+                               context_.state.get_view().has_pending_restore(header.table);
+  const ReplyCode access = may_be_restored ? ReplyCode::kRetry : check_access(header);
+  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
+  auto pin = request_.pins.begin();
+  for (size_t index = 0; index < request_.items.size(); ++index) {
+    const ReadItem& requested = request_.items[index];
+    const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, requested.stripe);
+    Item item{requested.tag};
+    for (; pin != request_.pins.end() && pin->item == index; ++pin) {
+      if (is_valid && context_.get_own_slots(*table, requested.stripe).contains(pin->slot))
+        item.pins.push_back(*pin);
+    }
+    if (is_valid) {
+      add_read(header, {requested.round, {header.table, requested.stripe}}, std::move(item),
+               table->record_bytes);
+    } else {
+      send_error(header, requested.tag, access == ReplyCode::kOk ? ReplyCode::kInvalidArgument : access);
+    }
   }
-  const StripeKey stripe = read.stripe;
-  const Duration lifetime = read.lifetime;
-  const RoundGate::Admission admission = read.is_hedge ? gate_.admit_hedge(read.term, stripe)
-                                                       : gate_.admit_read(read.term, round, stripe, lifetime);
-  if (admission != RoundGate::Admission::kMustQueue) return finish_admission(std::move(read), admission);
-  gate_.queue_read(round, stripe, lifetime,
-                   [this, read = std::move(read)](RoundGate::Admission result) mutable {
-                     finish_admission(std::move(read), result);
-                   });
+  submit_open_run();
 }
 
-void ReadService::finish_admission(Read read, RoundGate::Admission admission) {
-  switch (admission) {
-    case RoundGate::Admission::kPassed:
-      return load_and_reply(std::move(read));
-    case RoundGate::Admission::kExpired:  // A reply would cost nearly as much as the symbol.
-      BATCHSTORE_PROBE("gate.read_expired");
-      return;
-    case RoundGate::Admission::kMustQueue:
-    case RoundGate::Admission::kQueueFull:
-      return send_error(read, ReplyCode::kBusy);
-    case RoundGate::Admission::kInvalidGrant:
-      BATCHSTORE_PROBE("gate.grant_refused");
-      return send_error(read, ReplyCode::kRetry);
+// A read passes the gate only once its copy is here, so that its token is spent when its reply leaves.
+void ReadService::add_copy_reads(const Header& header) {
+  for (const CopyReadItem& item : request_.copy_items) {
+    copies_.wait_for_copy(item.copy, item.min_version, [this, header, item](std::optional<StripeKey> stripe) {
+      if (!stripe) return send_copy(header, item.tag, {});
+      add_read(header, {item.round, *stripe}, {item.tag, item.copy, item.min_version},
+               copies_.find_record(item.copy, item.min_version).size());
+      if (!is_handling_request_) submit_open_run();
+    });
   }
+  submit_open_run();
 }
 
-void ReadService::load_and_reply(Read read) {
-  if (read.copy != 0) return send_copy(read, copies_.find_record(read.copy, read.min_version));
+size_t ReadService::count_free_slots(ConnectionId connection, size_t reply_bytes) const {
+  const size_t max_read_count = gate_.get_budget().queued_reads;
+  const size_t queued_bytes = context_.environment.network.get_queued_bytes(connection);
+  if (device_read_count_ >= max_read_count || queued_bytes > kMaxQueuedReplyBytes) return 0;
+  return std::min(max_read_count - device_read_count_,
+                  (kMaxQueuedReplyBytes - queued_bytes) / (kSymbolReplyHeadBytes + reply_bytes) + 1);
+}
+
+void ReadService::add_read(const Header& header, const ReadRun::GrantedRead& read, Item item,
+                           size_t reply_bytes) {
+  if (free_slot_count_ == 0) {
+    submit_open_run();
+    free_slot_count_ = count_free_slots(header.destination.connection, reply_bytes);
+    if (free_slot_count_ == 0) return send_refusal(header, item.tag, Admission::kQueueFull);
+  }
+  --free_slot_count_;
+  if (header.is_hedge) {
+    const Admission admission = gate_.admit_hedge(header.term, read.stripe);
+    return admission == Admission::kPassed ? serve_item(header, read.stripe, std::move(item))
+                                           : send_refusal(header, item.tag, admission);
+  }
+  if (open_run_ == nullptr) {
+    if (free_runs_.empty()) free_runs_.push_back(&runs_.emplace_back(*this));
+    open_run_ = free_runs_.back();
+    free_runs_.pop_back();
+    open_run_->header = header;
+    open_run_->lane = header.lane;
+    open_run_->lifetime = header.lifetime;
+  }
+  const Admission admission = gate_.add_read(*open_run_, header.term, read);
+  admission == Admission::kPassed ? open_run_->items.push_back(std::move(item))
+                                  : send_refusal(header, item.tag, admission);
+}
+
+void ReadService::submit_open_run() {
+  free_slot_count_ = 0;
+  if (Run* const run = std::exchange(open_run_, nullptr))
+    run->reads.empty() ? release_run(*run) : gate_.submit_run(*run);
+}
+
+void ReadService::release_run(Run& run) {
+  run.reads.clear();
+  run.items.clear();
+  // Each run would otherwise keep the memory of the longest request that it has held.
+  if (runs_.size() * run.items.capacity() > kMaxRetainedItems) {
+    run.reads.shrink_to_fit();
+    run.items.shrink_to_fit();
+  }
+  free_runs_.push_back(&run);
+}
+
+void ReadService::finish_reads(Run& run, size_t first_index, size_t count, Admission admission) {
+  if (admission == Admission::kPassed) {
+    serve_reads(run, first_index, count);
+  } else {
+    for (const Item& item : std::span(run.items).subspan(first_index, count))
+      send_refusal(run.header, item.tag, admission);
+  }
+  if (first_index + count == run.items.size()) release_run(run);
+}
+
+void ReadService::serve_reads(Run& run, size_t first_index, size_t count) {
+  send_cached_symbols(run, first_index, count);
+  for (const size_t index : unserved_indexes_)
+    serve_item(run.header, run.reads[index].stripe, std::move(run.items[index]));
+  if (!is_handling_request_) replies_.flush_replies();
+}
+
+void ReadService::send_cached_symbols(const Run& run, size_t first_index, size_t count) {
+  const Header& header = run.header;
+  unserved_indexes_.clear();
+  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
+  // The view can change while a run waits for its tokens.
+  if (run.items[first_index].copy != 0 || header.with_versions || check_access(header) != ReplyCode::kOk ||
+      table->spec.is_snapshot() || context_.state.has_unfinished_restore(header.table)) {
+    unserved_indexes_.resize(count);
+    return std::iota(unserved_indexes_.begin(), unserved_indexes_.end(), first_index);
+  }
+  SymbolStore& store = replica_.get_store();
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  for (const ReadRun::GrantedRead& read : std::span(run.reads).subspan(first_index, count))
+    store.prefetch_cached_symbol(header.table, read.stripe.stripe);
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    const StripeKey stripe = run.reads[index].stripe;
+    const bool is_plain = run.items[index].pins.empty() && !ledger.has_deltas(stripe);
+    const Bytes symbol =
+        is_plain ? store.find_cached_symbol(stripe.table, stripe.stripe, ReadMode::kCached) : Bytes();
+    if (symbol.empty()) {
+      unserved_indexes_.push_back(index);
+    } else {
+      replies_.add_borrowed_reply(header.destination, run.items[index].tag,
+                                  symbol.first(table->record_bytes));
+    }
+  }
+  if (unserved_indexes_.size() == count) return;
+  status_.read_latency.add_samples(context_.get_time() - header.arrival_time,
+                                   count - unserved_indexes_.size());
+  replies_.flush_replies();
+}
+
+void ReadService::serve_item(const Header& header, StripeKey stripe, Item item) {
+  if (item.copy != 0) return send_copy(header, item.tag, copies_.find_record(item.copy, item.min_version));
   ++device_read_count_;
-  const StripeKey stripe = read.stripe;
-  symbols_.load_symbol(stripe, [this, read = std::move(read)](const TableEntry* table, Bytes stored) {
-    --device_read_count_;
-    // The view can change while a read waits for its round or for the device.
-    const ReplyCode access = check_access(read.stripe.table, read.position, read.read_index);
-    if (access != ReplyCode::kOk) return send_error(read, access);
-    table != nullptr ? send_symbol(read, *table, stored) : send_error(read, ReplyCode::kUnavailable);
-  });
+  symbols_.load_symbol(stripe,
+                       [this, header, stripe, item = std::move(item)](const TableEntry* table, Bytes stored) {
+                         --device_read_count_;
+                         // The view can change while a read waits for its token or for the device.
+                         const ReplyCode access = check_access(header);
+                         if (access != ReplyCode::kOk) return send_error(header, item.tag, access);
+                         table != nullptr ? send_symbol(header, stripe, item, *table, stored)
+                                          : send_error(header, item.tag, ReplyCode::kUnavailable);
+                       });
 }
 
-void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes stored) {
+void ReadService::send_copy(const Header& header, uint64_t tag, Bytes record) {
+  if (record.empty()) {
+    BATCHSTORE_PROBE("copy.read_refused");
+    ++status_.failed_copy_reads;
+    return send_error(header, tag, ReplyCode::kUnavailable);
+  }
+  replies_.add_reply(header.destination, tag, ReplyCode::kOk, record);
+  status_.read_latency.add_sample(context_.get_time() - header.arrival_time);
+}
+
+void ReadService::send_symbol(const Header& header, StripeKey stripe, const Item& item,
+                              const TableEntry& table, Bytes stored) {
   const DeltaLedger& ledger = context_.state.get_ledger();
   Bytes symbol = stored;
-  if (stored.empty() || !read.pins.empty() || ledger.has_deltas(read.stripe)) {
+  if (stored.empty() || !item.pins.empty() || ledger.has_deltas(stripe)) {
     copy_symbol(table, stored, symbol_);
-    if (!ledger.advance_to_read_index(table, read.stripe.stripe, read.read_index, read.pins, symbol_)) {
+    if (!ledger.advance_to_read_index(table, stripe.stripe, header.read_index, item.pins, symbol_)) {
       BATCHSTORE_PROBE("server.read_refused_for_missing_delta");
-      return send_error(read, ReplyCode::kUnavailable);
+      return send_error(header, item.tag, ReplyCode::kUnavailable);
     }
     symbol = symbol_;
   }
-  if (!read.with_versions) symbol = symbol.first(table.record_bytes);
-  send_reply(read, ReplyCode::kOk, symbol);
-  status_.read_latency.add_sample(context_.get_time() - read.arrival_time);
+  if (!header.with_versions) symbol = symbol.first(table.record_bytes);
+  replies_.add_reply(header.destination, item.tag, ReplyCode::kOk, symbol);
+  status_.read_latency.add_sample(context_.get_time() - header.arrival_time);
 }
 
-void ReadService::send_error(const Read& read, ReplyCode code) {
-  if (code == ReplyCode::kBusy && !read.is_hedge) ++status_.busy_replies;
-  send_reply(read, code, {});
+void ReadService::send_refusal(const Header& header, uint64_t tag, Admission admission) {
+  if (admission == Admission::kExpired) {  // A reply would cost nearly as much as the symbol.
+    BATCHSTORE_PROBE("gate.read_expired");
+  } else if (admission == Admission::kInvalidGrant) {
+    BATCHSTORE_PROBE("gate.grant_refused");
+    send_error(header, tag, ReplyCode::kRetry);
+  } else {
+    send_error(header, tag, ReplyCode::kBusy);
+  }
 }
 
-void ReadService::send_reply(const Read& read, ReplyCode code, Bytes symbol) {
-  Network& network = context_.environment.network;
-  const ReplyHead head = encode_reply_head(read.tag, code, symbol.size());
-  const SplitFrame reply{head, symbol};
-  if (read.is_datagram && network.try_send_datagram(read.connection, {&reply, 1}, Urgency::kImmediate))
-    return;
-  reply.copy_to(network.append_frame(read.connection, reply.size()));
+void ReadService::send_error(const Header& header, uint64_t tag, ReplyCode code) {
+  if (code == ReplyCode::kBusy && !header.is_hedge) ++status_.busy_replies;
+  replies_.add_reply(header.destination, tag, code, {});
 }
 
 }  // namespace batchstore

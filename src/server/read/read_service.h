@@ -1,9 +1,10 @@
-// Answers ReadRequests: each item passes the round gate, and is served as of its plan's read index.
+// Answers ReadRequests: the items pass the round gate as a run, and are served as of their plan's read index.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <deque>
 
 #include "server/read/copy_store.h"
+#include "server/read/reply_sender.h"
 #include "server/read/round_gate.h"
 #include "server/state/replica.h"
 #include "server/state/symbol_loader.h"
@@ -25,33 +26,58 @@ class ReadService {
   bool handle_frame(ConnectionId connection, Bytes frame);
 
  private:
-  struct Read {
-    ConnectionId connection = 0;
-    uint64_t tag = 0;
-    StripeKey stripe;
-    CommitIndex read_index = 0;
-    Duration arrival_time{};
+  // What the items of one request share.
+  struct Header {
+    ReplySender::Destination destination;
+    TableId table = 0;
     Position position = 0;
     bool with_versions = false;
-    bool is_datagram = false;
-    Epoch term = 0;
-    Duration lifetime{};
     bool is_hedge = false;
+    Lane lane = Lane::kSmall;
+    Epoch term = 0;
+    CommitIndex read_index = 0;
+    Duration lifetime{};
+    Duration arrival_time{};
+  };
+
+  struct Item {
+    uint64_t tag = 0;
     CopyId copy = 0;  // 0 for a symbol.
     Version min_version = 0;
     std::vector<Pin> pins;  // Those of rows in this server's symbol.
   };
 
-  bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
-  ReplyCode check_access(TableId table_id, Position position, CommitIndex read_index) const;
-  void start_copy_reads(ConnectionId connection, Duration arrival_time);
-  void send_copy(const Read& read, Bytes record);
-  void admit_read(Read read, Round round);
-  void finish_admission(Read read, RoundGate::Admission admission);
-  void load_and_reply(Read read);
-  void send_symbol(const Read& read, const TableEntry& table, Bytes stored);
-  void send_error(const Read& read, ReplyCode code);
-  void send_reply(const Read& read, ReplyCode code, Bytes symbol);
+  struct Run final : ReadRun {
+    explicit Run(ReadService& owner) : service(owner) {}
+    void finish_reads(size_t first_index, size_t count, Admission admission) override {
+      service.finish_reads(*this, first_index, count, admission);
+    }
+
+    ReadService& service;
+    Header header;
+    std::vector<Item> items;  // One per element of `reads`.
+  };
+
+  ReplyCode check_access(const Header& header) const;
+  void add_symbol_reads(const Header& header);
+  void add_copy_reads(const Header& header);
+  // Adds a read to open_run_, or answers it.
+  void add_read(const Header& header, const ReadRun::GrantedRead& read, Item item, size_t reply_bytes);
+  // Returns how many more reads the device's queue and the connection's have room for.
+  size_t count_free_slots(ConnectionId connection, size_t reply_bytes) const;
+  void submit_open_run();
+  void release_run(Run& run);
+
+  void finish_reads(Run& run, size_t first_index, size_t count, Admission admission);
+  void serve_reads(Run& run, size_t first_index, size_t count);
+  // Answers the reads whose symbols are cached and have no deltas, and lists the others in unserved_indexes_.
+  void send_cached_symbols(const Run& run, size_t first_index, size_t count);
+  void serve_item(const Header& header, StripeKey stripe, Item item);
+  void send_copy(const Header& header, uint64_t tag, Bytes record);
+  void send_symbol(const Header& header, StripeKey stripe, const Item& item, const TableEntry& table,
+                   Bytes stored);
+  void send_refusal(const Header& header, uint64_t tag, Admission admission);
+  void send_error(const Header& header, uint64_t tag, ReplyCode code);
 
   const ServerContext& context_;
   Replica& replica_;
@@ -59,9 +85,17 @@ class ReadService {
   ServerStatus& status_;
   SymbolLoader& symbols_;
   CopyStore& copies_;
-  ReadRequest request_;  // Reused, so that decoding allocates nothing.
-  Buffer symbol_;
+  ReplySender replies_{context_.environment.runtime, context_.environment.network};
+  std::deque<Run> runs_;
+  std::vector<Run*> free_runs_;
+  Run* open_run_ = nullptr;     // Not submitted yet.
+  size_t free_slot_count_ = 0;  // For open_run_.
+  bool is_handling_request_ = false;
   size_t device_read_count_ = 0;
+  // The rest is kept only for its memory.
+  ReadRequest request_;
+  std::vector<size_t> unserved_indexes_;
+  Buffer symbol_;
 };
 
 }  // namespace batchstore

@@ -9,121 +9,178 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kClockSampleCount = 16;
-constexpr Round kMaxRoundsAhead = 65536;
-constexpr size_t kRoundWordCount = 2 * kMaxRoundsAhead / 64;
-constexpr size_t kSpareRoundTarget = 512;
+// Grants are accepted this far ahead, and remembered for as long after their round.
+constexpr uint32_t kGrantWindowQuanta = 16384;
+constexpr uint64_t kMinGrantWindowRounds = 65536;
+constexpr uint32_t kSpareRoundTargetQuanta = 512;
 // Background work leaves this many spare rounds, so that a write does not wait for the next heartbeat.
-constexpr size_t kUrgentRoundReserve = 16;
+constexpr uint32_t kUrgentReserveQuanta = 16;
 // Guaranteed maintenance reserves at most this fraction of the rounds of a heartbeat interval.
 constexpr int64_t kGuaranteedShareDivisor = 4;
+constexpr uint32_t kMaxReportedLagQuanta = 512;
+constexpr size_t kOvertakersPerBulkRead = kBulkShareDivisor - 1;
+
+uint64_t count_window_rounds(const ReadBudget& budget) {
+  return std::max(uint64_t{kGrantWindowQuanta} * budget.quantum_rounds, kMinGrantWindowRounds);
+}
+
+// A wake-up costs as much as several reads, so queued reads are served at least this many at a time.
+uint32_t count_wake_tokens(const ReadBudget& budget) { return (budget.token_burst + 3) / 4; }
 
 }  // namespace
 
 RoundGate::RoundGate(const ServerEnvironment& environment, ServerStatus& status)
     : environment_(environment),
       status_(status),
-      round_duration_(environment.config.get_round_duration()),
-      timer_(environment.runtime.create_timer([this] { run_waiters(); })),
-      // The bucket starts empty, since the previous process may just have emptied it.
-      bucket_full_time_(environment.runtime.get_time() +
-                        round_duration_ * environment.config.limits.token_burst) {}
+      budget_(environment.config),
+      bucket_(budget_, environment.runtime.get_time()),
+      timer_(environment.runtime.create_timer([this] { run_waiters(); })) {}
 
 bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
   if (term < term_) return false;
   const bool is_new_term = std::exchange(term_, term) != term;
   if (is_new_term) {
-    round_duration_ = environment_.config.get_round_duration();
+    budget_ = ReadBudget(environment_.config);
     // A previous process of this server may have served any earlier round.
-    const bool has_budget = round_duration_ != Duration{};
-    first_round_ = has_budget ? static_cast<Round>(leader_time / round_duration_) : Round{};
-    newest_read_round_ = 0;
-    used_rounds_.assign(has_budget ? kRoundWordCount : 0, {});
+    used_rounds_ = budget_.is_limited()
+                       ? UsedRounds(leader_time / budget_.round_duration, 2 * count_window_rounds(budget_))
+                       : UsedRounds();
+    max_round_ = newest_read_round_ = 0;
     clock_offset_samples_.clear();
+    reserved_rounds_.clear();
     spare_rounds_.clear();
-    queued_read_count_ = 0;
-    for (auto& [round, read] : std::exchange(queue_, {})) {
-      if (read.on_token) read.on_token(Admission::kInvalidGrant);
-    }
+    spare_round_count_ = 0;
+    while (ReadRun* const run = select_run())
+      finish_queued_reads(*run, run->count_waiting_reads(), Admission::kInvalidGrant, {});
   }
-  environment_.network.set_polling_period(get_polling_period(environment_.config));
+  environment_.network.set_polling_period(get_polling_period(budget_));
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
   clock_offset_samples_.push_back(leader_time - environment_.runtime.get_time());
   clock_offset_ = *std::max_element(clock_offset_samples_.begin(), clock_offset_samples_.end());
   return true;
 }
 
-bool RoundGate::claim_round(Round round) {
-  const auto current =
-      static_cast<Round>((environment_.runtime.get_time() + clock_offset_) / round_duration_);
-  if (round < first_round_ || round > current + kMaxRoundsAhead) return false;
-  RoundWord& word = used_rounds_[round / 64 % kRoundWordCount];
-  if (word.index < round / 64) word = {round / 64, 0};
-  const uint64_t bit = uint64_t{1} << (round % 64);
-  if (word.index > round / 64 || (word.used_bits & bit) != 0) return false;
-  word.used_bits |= bit;
-  return true;
-}
-
 Duration RoundGate::get_round_start(Round round) const {
-  return round_duration_ * static_cast<int64_t>(round) - clock_offset_;
+  return budget_.round_duration * static_cast<int64_t>(round) - clock_offset_;
 }
 
-Duration RoundGate::get_token_time(uint32_t token_count) const {
-  return bucket_full_time_ - round_duration_ * (environment_.config.limits.token_burst - token_count);
+bool RoundGate::claim_round(Round round) {
+  if (round > max_round_)
+    max_round_ = get_round(environment_.runtime.get_time()) + count_window_rounds(budget_);
+  return round <= max_round_ && used_rounds_.try_claim_round(round);
 }
 
-bool RoundGate::is_expired(Round round, Duration lifetime, Duration now) const {
-  return lifetime != Duration{} && now - get_round_start(round) > lifetime;
-}
-
-// Most reads then need one wake-up instead of two. The rest of the bucket absorbs the jitter of due reads.
-Duration RoundGate::get_service_time(Round round, bool is_read) const {
-  const Duration granted_time = std::max(get_round_start(round), get_token_time(1));
-  return is_read ? std::min(granted_time, get_token_time(environment_.config.limits.token_burst * 3 / 4 + 1))
-                 : granted_time;
-}
-
-void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now) {
-  bucket_full_time_ = std::max(bucket_full_time_, now) + round_duration_;
-  was_last_token_maintenance_ = is_maintenance;
-  ++(is_maintenance ? status_.maintenance_tokens : status_.symbols_served);
-  if (environment_.on_token) {
-    environment_.on_token({term_, round, now, is_maintenance, stripe.table, stripe.stripe, round_duration_});
-  }
-}
-
-RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey stripe, Duration lifetime) {
-  if (term != term_) return Admission::kInvalidGrant;
-  if (round_duration_ == Duration{}) {
-    spend_token(0, stripe, false, environment_.on_token ? environment_.runtime.get_time() : Duration{});
-    return Admission::kPassed;
-  }
-  if (queued_read_count_ >= environment_.config.limits.queued_reads) return Admission::kQueueFull;
+Admission RoundGate::claim_grant(Round round, size_t added_count) {
+  if (queued_read_count_ + added_count >= budget_.queued_reads) return Admission::kQueueFull;
   if (!claim_round(round)) return Admission::kInvalidGrant;
   newest_read_round_ = std::max(newest_read_round_, round);
-  const Duration now = environment_.runtime.get_time();
-  if (is_expired(round, lifetime, now)) return Admission::kExpired;
-  const bool is_first = queue_.empty() || round < queue_.begin()->first;
-  if (!is_first || now < get_service_time(round, true)) return Admission::kMustQueue;
-  spend_token(round, stripe, false, now);
   return Admission::kPassed;
 }
 
-RoundGate::Admission RoundGate::admit_hedge(Epoch term, StripeKey stripe) {
-  if (term != term_ || round_duration_ == Duration{}) return admit_read(term, 0, stripe);
+void RoundGate::add_spare_round(Round round) {
+  if (spare_rounds_.empty() || spare_rounds_.back().get_end() != round) spare_rounds_.push_back({round, 0});
+  ++spare_rounds_.back().count;
+  ++spare_round_count_;
+}
+
+Round RoundGate::take_spare_round() {
+  if (!budget_.is_limited()) return 0;
+  RoundRange& range = spare_rounds_.front();
+  const Round round = range.first++;
+  if (--range.count == 0) spare_rounds_.pop_front();
+  --spare_round_count_;
+  return round;
+}
+
+void RoundGate::record_token(Round round, StripeKey stripe, bool is_maintenance, Duration now) {
+  if (!environment_.on_token) return;
+  environment_.on_token({term_, budget_.is_limited() ? round : Round{}, now, is_maintenance, stripe.table,
+                         stripe.stripe, budget_.round_duration});
+}
+
+bool RoundGate::is_expired(const ReadRun& run, Duration now) const {
+  return run.lifetime != Duration{} && now - get_round_start(run.reads.back().round) > run.lifetime;
+}
+
+bool RoundGate::is_bulk_lane_overdue() const {
+  return overtaker_count_ >= kOvertakersPerBulkRead * count_wake_tokens(budget_);
+}
+
+ReadRun* RoundGate::select_run() {
+  const RunQueue& small_runs = get_queue(Lane::kSmall);
+  const RunQueue& queue = small_runs.empty() || is_bulk_lane_overdue() ? get_queue(Lane::kBulk) : small_runs;
+  return queue.empty() ? nullptr : queue.begin()->second;
+}
+
+size_t RoundGate::get_pass_limit(const ReadRun& run) {
+  const bool delays_small_reads = run.lane == Lane::kBulk && !get_queue(Lane::kSmall).empty();
+  return std::min(run.count_waiting_reads(),
+                  delays_small_reads ? overtaker_count_ / kOvertakersPerBulkRead : SIZE_MAX);
+}
+
+// The rest of the bucket absorbs a late timer.
+uint32_t RoundGate::count_required_tokens(const ReadRun& run) {
+  return static_cast<uint32_t>(
+      std::min<size_t>(get_pass_limit(run), std::max(budget_.token_burst * 3 / 4, 1U)));
+}
+
+Duration RoundGate::get_wake_time(const ReadRun& run) {
+  const auto batch_count =
+      static_cast<uint32_t>(std::min<size_t>(queued_read_count_, count_wake_tokens(budget_)));
+  return bucket_.get_token_time(std::max(count_required_tokens(run), batch_count));
+}
+
+void RoundGate::pass_reads(ReadRun& run, size_t count, Duration now) {
+  bucket_.spend_tokens(now, count);
+  status_.symbols_served += count;
+  urgent_credit_ = std::min<size_t>(urgent_credit_ + count, budget_.token_burst);
+  if (run.lane == Lane::kBulk) {
+    overtaker_count_ -= std::min(overtaker_count_, kOvertakersPerBulkRead * count);
+  } else if (!get_queue(Lane::kBulk).empty()) {
+    BATCHSTORE_PROBE("gate.bulk_read_overtaken");
+    overtaker_count_ += count;
+  }
+  if (!environment_.on_token) return;
+  for (const ReadRun::GrantedRead& read : std::span(run.reads).subspan(run.finished_count, count))
+    record_token(read.round, read.stripe, /*is_maintenance=*/false, now);
+}
+
+void RoundGate::finish_queued_reads(ReadRun& run, size_t count, Admission admission, Duration now) {
+  if (admission == Admission::kPassed) pass_reads(run, count, now);
+  queued_read_count_ -= count;
+  if (count == run.count_waiting_reads()) get_queue(run.lane).erase(run.reads.front().round);
+  if (get_queue(Lane::kBulk).empty()) overtaker_count_ = 0;
+  run.finish_reads(std::exchange(run.finished_count, run.finished_count + count), count, admission);
+}
+
+void RoundGate::submit_run(ReadRun& run) {
   const Duration now = environment_.runtime.get_time();
-  if (spare_rounds_.size() <= kUrgentRoundReserve / 2 || now < get_token_time(1))
+  const size_t read_count = run.reads.size();
+  run.finished_count = 0;
+  if (budget_.is_limited() && is_expired(run, now))
+    return run.finish_reads(0, read_count, Admission::kExpired);
+  const ReadRun* const first_run = select_run();
+  const bool is_first = first_run == nullptr || (run.lane < first_run->lane && !is_bulk_lane_overdue());
+  if (!budget_.is_limited() || (is_first && bucket_.count_tokens(now) >= read_count)) {
+    pass_reads(run, read_count, now);
+    return run.finish_reads(0, read_count, Admission::kPassed);
+  }
+  get_queue(run.lane).emplace(run.reads.front().round, &run);
+  queued_read_count_ += read_count;
+  wake_at(get_wake_time(*select_run()));
+}
+
+Admission RoundGate::admit_hedge(Epoch term, StripeKey stripe) {
+  if (term != term_) return Admission::kInvalidGrant;
+  const Duration now = environment_.runtime.get_time();
+  if (budget_.is_limited() &&
+      (spare_round_count_ <= count_rounds(kUrgentReserveQuanta) / 2 || now < bucket_.get_token_time(1))) {
     return Admission::kQueueFull;
-  spend_token(spare_rounds_.front(), stripe, false, now);
-  spare_rounds_.pop_front();
+  }
+  bucket_.spend_tokens(now, 1);
+  ++status_.symbols_served;
+  record_token(take_spare_round(), stripe, /*is_maintenance=*/false, now);
   return Admission::kPassed;
-}
-
-void RoundGate::queue_read(Round round, StripeKey stripe, Duration lifetime, GateCallback on_token) {
-  const bool is_read = static_cast<bool>(on_token);
-  if (is_read) ++queued_read_count_;
-  queue_.emplace(round, QueuedRead{stripe, lifetime, std::move(on_token)});
-  wake_at(get_service_time(round, is_read));
 }
 
 void RoundGate::request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token) {
@@ -138,99 +195,107 @@ void RoundGate::request_guaranteed_maintenance(StripeKey stripe, Callback on_tok
 }
 
 size_t RoundGate::count_guaranteed_rounds() const {
-  if (round_duration_ == Duration{}) return 0;
+  if (!budget_.is_limited()) return 0;
   const Duration now = environment_.runtime.get_time();
   const int64_t overdue_count = std::ranges::count_if(
       background_waiters_, [&](const Maintenance& waiter) { return waiter.overdue_time <= now; });
-  const int64_t round_count = environment_.config.timing.heartbeat_interval / round_duration_;
+  const int64_t round_count = environment_.config.timing.heartbeat_interval / budget_.round_duration;
   return static_cast<size_t>(std::min(overdue_count, round_count / kGuaranteedShareDivisor + 1));
 }
 
-void RoundGate::add_maintenance_rounds(std::span<const Round> idle, std::span<const Round> reserved) {
-  if (round_duration_ == Duration{}) return;
-  for (const Round round : idle) {
-    if (claim_round(round)) spare_rounds_.push_back(round);
+void RoundGate::add_maintenance_rounds(std::span<const RoundRange> idle, std::span<const Round> reserved) {
+  if (!budget_.is_limited()) return;
+  for (const RoundRange range : idle) {
+    for (uint64_t index = 0; index < std::min(range.count, count_window_rounds(budget_)); ++index) {
+      if (claim_round(range.first + index)) add_spare_round(range.first + index);
+    }
   }
   for (const Round round : reserved) {
-    if (claim_round(round)) queue_read(round, {}, {}, nullptr);
+    if (claim_round(round)) reserved_rounds_.insert(round);
   }
   wake_at({});
 }
 
 uint32_t RoundGate::get_idle_round_demand() const {
-  return static_cast<uint32_t>(kSpareRoundTarget - std::min(kSpareRoundTarget, spare_rounds_.size()));
+  const size_t target = count_rounds(kSpareRoundTargetQuanta);
+  return static_cast<uint32_t>(target - std::min(target, spare_round_count_));
 }
 
 bool RoundGate::lacks_spare_rounds() const {
-  return round_duration_ != Duration{} && spare_rounds_.size() <= kUrgentRoundReserve;
+  return budget_.is_limited() && spare_round_count_ <= count_rounds(kUrgentReserveQuanta);
 }
 
 uint32_t RoundGate::get_reserved_round_demand(size_t overdue_count) const {
-  const size_t replenishment = spare_rounds_.size() < kUrgentRoundReserve / 2 ? 2 : 0;
+  const size_t replenishment =
+      spare_round_count_ < count_rounds(kUrgentReserveQuanta) / 2 ? count_rounds(2) : 0;
   const size_t demand = overdue_count + count_guaranteed_rounds() + urgent_waiters_.size() + replenishment;
-  return static_cast<uint32_t>(demand - std::min(demand, queue_.size() - queued_read_count_));
+  return static_cast<uint32_t>(demand - std::min(demand, reserved_rounds_.size()));
 }
 
-uint32_t RoundGate::count_lag_rounds(uint32_t limit) const {
-  if (round_duration_ == Duration{}) return 0;
+// A read that has gone before its round leaves that round to those that it has overtaken.
+uint32_t RoundGate::count_lag_rounds() const {
+  if (!budget_.is_limited()) return 0;
   const Duration now = environment_.runtime.get_time();
-  int64_t lag = (std::max(bucket_full_time_, now) - now) / round_duration_ -
-                (environment_.config.limits.token_burst * 3 + 3) / 4;
-  for (const auto& [round, read] : queue_) {
-    if (lag >= limit || get_round_start(round) > now) break;
-    if (read.on_token) ++lag;
-  }
-  return static_cast<uint32_t>(std::clamp<int64_t>(lag, 0, limit));
+  const size_t required_count = queued_read_count_ + reserved_rounds_.size();
+  const size_t available_count = bucket_.count_tokens(now) +
+                                 used_rounds_.count_rounds_from(get_round(now) + 1 + budget_.token_burst / 4);
+  return static_cast<uint32_t>(std::min<size_t>(required_count - std::min(required_count, available_count),
+                                                count_rounds(kMaxReportedLagQuanta)));
 }
 
 void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
   Maintenance waiter = std::move(waiters.front());
   waiters.pop_front();
-  spend_token(round, waiter.stripe, true, now);
+  bucket_.spend_tokens(now, 1);
+  ++status_.maintenance_tokens;
+  urgent_credit_ -= std::min<size_t>(urgent_credit_, 1);
+  record_token(round, waiter.stripe, /*is_maintenance=*/true, now);
   waiter.on_token();
 }
 
-void RoundGate::run_queue_head(Duration now) {
-  auto head = queue_.extract(queue_.begin());
-  if (head.mapped().on_token) {
-    --queued_read_count_;
-    if (is_expired(head.key(), head.mapped().lifetime, now))
-      return head.mapped().on_token(Admission::kExpired);
-    spend_token(head.key(), head.mapped().stripe, false, now);
-    head.mapped().on_token(Admission::kPassed);
-  } else if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds(1) == 0) {
+void RoundGate::use_reserved_round(Duration now) {
+  const Round round = reserved_rounds_.extract(reserved_rounds_.begin()).value();
+  if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds() == 0) {
     BATCHSTORE_PROBE("gate.reserved_round_used");
-    run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, head.key(), now);
-  } else if (spare_rounds_.size() < kSpareRoundTarget) {
-    spare_rounds_.push_back(head.key());
+    run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, round, now);
+  } else if (get_idle_round_demand() != 0) {
+    add_spare_round(round);
   }
 }
 
 Duration RoundGate::run_next_waiter(Duration now) {
-  const bool is_unlimited = round_duration_ == Duration{};
-  const auto get_start = [&](bool is_runnable, Duration time) {
-    return is_runnable ? std::max(time, now) : Duration::max();
-  };
-  // Background work leaves half the bucket to absorb the jitter of readers.
-  const uint32_t background_tokens = environment_.config.limits.token_burst / 2 + 1;
-  const Duration urgent_start =
-      get_start(!urgent_waiters_.empty() && (is_unlimited || !spare_rounds_.empty()), get_token_time(1));
-  const Duration read_start =
-      queue_.empty() ? Duration::max()
-                     : get_start(true, get_service_time(queue_.begin()->first,
-                                                        static_cast<bool>(queue_.begin()->second.on_token)));
-  const Duration background_start =
-      get_start(!background_waiters_.empty() && (is_unlimited || spare_rounds_.size() > kUrgentRoundReserve),
-                get_token_time(background_tokens));
-  const Duration start = std::min({urgent_start, read_start, background_start});
-  if (start > now) return start;
-  if (read_start == now && (urgent_start > now || was_last_token_maintenance_)) {
-    run_queue_head(now);
+  ReadRun* const run = select_run();
+  if (run != nullptr && is_expired(*run, now)) {
+    finish_queued_reads(*run, run->count_waiting_reads(), Admission::kExpired, now);
     return now;
   }
-  const Round round = is_unlimited ? Round{} : spare_rounds_.front();
-  if (!is_unlimited) spare_rounds_.pop_front();
-  run_maintenance(urgent_start == now ? urgent_waiters_ : background_waiters_, round, now);
+  Duration wake_time = Duration::max();
+  const auto is_due = [&](bool is_runnable, Duration time) {
+    if (is_runnable) wake_time = std::min(wake_time, time);
+    return is_runnable && time <= now;
+  };
+  const auto has_spare_rounds = [&](size_t reserve) {
+    return !budget_.is_limited() || spare_round_count_ > reserve;
+  };
+  if (is_due(!urgent_waiters_.empty() && has_spare_rounds(0) && (run == nullptr || urgent_credit_ != 0),
+             bucket_.get_token_time(1))) {
+    run_maintenance(urgent_waiters_, take_spare_round(), now);
+  } else if (const auto reserved = reserved_rounds_.begin();
+             reserved != reserved_rounds_.end() &&
+             is_due(run == nullptr || *reserved < run->reads[run->finished_count].round,
+                    std::max(get_round_start(*reserved), bucket_.get_token_time(1)))) {
+    use_reserved_round(now);
+  } else if (run != nullptr) {
+    const size_t token_count = bucket_.count_tokens(now);
+    if (token_count < count_required_tokens(*run)) return std::min(wake_time, get_wake_time(*run));
+    finish_queued_reads(*run, std::min(token_count, get_pass_limit(*run)), Admission::kPassed, now);
+  } else if (is_due(!background_waiters_.empty() && has_spare_rounds(count_rounds(kUrgentReserveQuanta)),
+                    bucket_.get_token_time(budget_.token_burst / 2 + 1))) {
+    // Background work leaves half the bucket to the next reads.
+    run_maintenance(background_waiters_, take_spare_round(), now);
+  } else {
+    return wake_time;
+  }
   return now;
 }
 

@@ -120,7 +120,7 @@ void Repairer::start_decode(BatchIterator batch) {
   batch->call = peer_reader_.decode_symbols(
       table->spec, context_.state.get_position(), batch->decoded_stripes,
       context_.get_time() + 2 * context_.get_timing().get_settle_timeout() +
-          get_max_grant_delay(context_.environment.config),
+          get_max_grant_delay(context_.environment.config, Lane::kBulk),
       [this, batch](StripeId stripe, Bytes symbol) { install_decoded_symbol(*batch, stripe, symbol); },
       [this, batch, is_snapshot = table->spec.is_snapshot()](const Status& status) {
         // A snapshot that too many servers have lost must not keep this one from serving its table.

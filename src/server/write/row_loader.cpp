@@ -6,7 +6,7 @@ namespace batchstore {
 namespace {
 
 // Twice the longest delay that the leader gives a refused plan.
-constexpr int kRefusedReadTimeoutRounds = 2048;
+constexpr int kRefusedReadTimeoutQuanta = 2048;
 
 }  // namespace
 
@@ -67,8 +67,9 @@ void RowLoader::start_coded_reads() {
 void RowLoader::start_coded_read(std::unique_ptr<CodedRead> owner) {
   CodedRead& read = *owner;
   const ClusterConfig& config = context_.environment.config;
-  const Duration scheduling_delay = read.was_refused ? kRefusedReadTimeoutRounds * config.get_round_duration()
-                                                     : get_max_grant_delay(config);
+  const Duration scheduling_delay = read.was_refused
+                                        ? kRefusedReadTimeoutQuanta * ReadBudget(config).get_quantum()
+                                        : get_max_grant_delay(config, Lane::kSmall);
   peer_reader_.get_rows(read.table, read.ids, read.contents, read.versions,
                         context_.get_time() + config.timing.get_settle_timeout() + scheduling_delay,
                         [this, owner = std::move(owner)](const Status& status) mutable {

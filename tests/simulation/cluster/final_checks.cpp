@@ -87,8 +87,13 @@ class SymbolAudit {
       std::map<Position, std::vector<ReadItem>> items;
       for (const auto& [tag, address] : unverified_) {
         if (placement_.get_group(address.first) != group) continue;
+        // A read that still waits for its token is not repeated.
+        if (const auto sent = sent_rounds_.find(tag); sent != sent_rounds_.end() && round - sent->second < 32)
+          continue;
         std::vector<ReadItem>& batch = items[address.second];
-        if (batch.size() < 16) batch.push_back({tag, address.first, round + 1 + batch.size()});
+        if (batch.size() == 16) continue;
+        batch.push_back({tag, address.first, round + 1 + batch.size()});
+        if (round != 0) sent_rounds_[tag] = round;
       }
       for (auto& [position, batch] : items) {
         // Snapshot 0 applies no retained delta, so the reply is the stored symbol.
@@ -121,6 +126,7 @@ class SymbolAudit {
   }
 
   void compare_symbol(const SymbolReply& reply) {
+    sent_rounds_.erase(reply.tag);
     if (reply.code != ReplyCode::kOk) return;
     const auto entry = unverified_.extract(reply.tag);
     if (entry.empty() || std::ranges::equal(reply.symbol, encode_symbol(entry.mapped()))) return;
@@ -131,6 +137,7 @@ class SymbolAudit {
   const RecordedTable& table_;
   Placement placement_;
   std::map<uint64_t, SymbolAddress> unverified_;  // By tag.
+  std::map<uint64_t, Round> sent_rounds_;         // By tag, until the reply.
 };
 
 void read_used_rows(SimulatedCluster& cluster, ClientNode& client, RecordedTable& table) {

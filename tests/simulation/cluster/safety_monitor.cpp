@@ -20,7 +20,11 @@ void SafetyMonitor::check_token(ServerId server, const AuditEntry& entry) {
   // The generic cell rate algorithm, which tests all windows that end now.
   Duration& full_time = bucket_full_times_[server];
   full_time = std::max(full_time, entry.time) + config_.get_round_duration();
-  if (full_time - entry.time > config_.get_round_duration() * config_.limits.token_burst) {
+  const Duration round = config_.get_round_duration();
+  const Duration max_burst =
+      std::min(std::max<Duration>(16 * round, std::chrono::microseconds(3200)),
+               config_.limits.token_burst != 0 ? round * config_.limits.token_burst : Duration::max());
+  if (full_time - entry.time > max_burst) {
     report_violation(fmt::format("server{} exceeded its read budget plus token_burst", server));
   }
 }

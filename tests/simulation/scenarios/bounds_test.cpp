@@ -103,7 +103,7 @@ TEST_F(UnboundedState, FullWriteQueueAnswersBusy) {
 }
 
 TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
-  start_cluster({.read_budget = 500, .limits = {.queued_reads = 4}});
+  start_cluster({.read_budget = 500, .limits = {.token_burst = 1, .queued_reads = 4}});
   ServerNode& server = cluster_->servers[0];
   // The leader plans within the queue's capacity, so only reads that accumulate can overflow it.
   server.pause();

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "config/read_budget.h"
 #include "placement/placement.h"
 #include "protocol/copy_messages.h"
 #include "protocol/replication_messages.h"
@@ -118,7 +119,7 @@ TEST_F(HotCopies, StayValidWhenASpareReplacesAMember) {
 
 TEST_F(HotCopies, AreOffWithoutMemory) {
   start_with_row({.limits = {.hot_copy_bytes = 0}});
-  EXPECT_GE(read_at_rate(6, 100), 150);
+  EXPECT_GE(read_at_rate(6, 100), 150 - ReadBudget::kBurstQuanta);
   EXPECT_TRUE(grants_.empty());
 }
 

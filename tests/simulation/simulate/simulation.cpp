@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "config/read_budget.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/simulate/cluster_expansion.h"
 #include "simulation/simulate/fault_response_monitor.h"
@@ -18,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSurvivableTimeout = 5s;
 
 void check_queue_bounds(SimulatedCluster& cluster) {
-  const Limits& limits = cluster.config.limits;
+  const ReadBudget limits(cluster.config);
   Random& random = cluster.world.events.get_random();
   const ServerNode& server = cluster.servers[random.draw_index(cluster.servers.size())];
   if (const uint64_t count = server.get_status().queued_reads; count > limits.queued_reads) {

@@ -58,19 +58,19 @@ TEST_F(FlowControl, CountsALookupUntilItsRowsArrive) {
 TEST_F(FlowControl, WindowGrowsOnASlowPathAndShrinksWhenQueuesForm) {
   start_lookup(make_id_range(50'000), 100s);
   EXPECT_GT(serve_windows(6, 120ms), 1000);
-  EXPECT_LE(serve_windows(10, 120ms + 4 * 240ms), 64);
+  EXPECT_LE(serve_windows(10, 120ms + 4 * 240ms), kMaxSmallLookupRows);
 }
 
 TEST_F(FlowControl, WindowGrowsOnAFastPathAndShrinksWhenQueuesForm) {
   start_lookup(make_id_range(50'000), 100s);
   EXPECT_GT(serve_windows(6, 50ms), 1000);
-  EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), 64);
+  EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), kMaxSmallLookupRows);
 }
 
 TEST_F(FlowControl, AQueueOfUnderTwiceTheTargetShrinksTheWindowOnASlowPath) {
   start_lookup(make_id_range(50'000), 100s);
   EXPECT_GT(serve_windows(6, 120ms), 1000);
-  EXPECT_LE(serve_windows(13, 120ms + 400ms), 64);
+  EXPECT_LE(serve_windows(13, 120ms + 400ms), kMaxSmallLookupRows);
 }
 
 TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
@@ -89,14 +89,15 @@ TEST_F(FlowControl, SlowFirstPlanDoesNotDelayTheDetectionOfALoss) {
 // Each owner is in its own size class. Its two plans start with rows that the waiter needs, and never
 // complete.
 TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheCache) {
-  constexpr size_t kSharedRowsPerPlan = 32;
+  constexpr size_t kPlanRows = size_t{7} * 128;
+  constexpr size_t kSharedRowsPerPlan = kPlanRows / 2;
   std::vector<int64_t> waiter_ids;
   int64_t first_id = 0;
-  for (const int64_t id_count : {300, 3000}) {
+  for (const int64_t id_count : {3000, 17000}) {
     std::vector<int64_t> ids(id_count);
     std::iota(ids.begin(), ids.end(), std::exchange(first_id, first_id + id_count));
     start_lookup(ids);
-    for (const size_t offset : {0, 64})
+    for (const size_t offset : {size_t{0}, kPlanRows})
       std::ranges::copy(std::span(ids).subspan(offset, kSharedRowsPerPlan), std::back_inserter(waiter_ids));
   }
   waiter_ids.push_back(first_id);
@@ -120,6 +121,19 @@ TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheC
   run_for(6ms);
   const auto is_last_step = [](const Sent<PlanRequest>& plan) { return plan.message.items.size() == 1; };
   EXPECT_EQ(std::ranges::count_if(network_.take_messages<PlanRequest>(), is_last_step), 1);
+}
+
+TEST_F(FlowControl, ABulkLookupKeepsItsOnePlanAfterRefusalsAndHoldsBackTheNext) {
+  start_lookup(make_id_range(800));
+  for (int index = 0; index < 5; ++index) {
+    const auto plan = take_message<PlanRequest>();
+    EXPECT_TRUE(plan.message.is_bulk);
+    EXPECT_EQ(plan.message.items.size(), 800);
+    refuse_plan(plan, ReplyCode::kBusy, 5);
+    if (index == 0) start_lookup(make_id_range(700));
+  }
+  answer_plan(take_message<PlanRequest>());
+  EXPECT_EQ(take_message<PlanRequest>().message.items.size(), 700);
 }
 
 TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {

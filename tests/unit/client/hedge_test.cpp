@@ -71,7 +71,7 @@ TEST_F(Hedge, UsesTheReadablePositionsReadIndexAndPinsOfItsPlan) {
 }
 
 TEST_F(Hedge, DelayIgnoresATakeoverDuringTheFirstPlan) {
-  ReadFlow flow(kMaxBudgetedPlanItems);
+  ReadFlow flow(kMaxSmallLookupRows);
   flow.record_plan(3s, {.latency = 3s, .timeout = 30s});
   EXPECT_LT(flow.get_hedge_delay(), 500ms);
 }
@@ -129,10 +129,21 @@ TEST_F(Hedge, WaitsForTheGrantedRound) {
   start_lookup({kRow});
   const auto request = take_message<PlanRequest>();
   PlanReply plan = make_plan(request.message);
-  plan.grants.at(0).round_offset = 50;
+  plan.grants.at(0).round_offset = plan.wait_rounds = 50;
   network_.deliver_message(request.connection, plan);
   run_for(500ms);
   EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
+  run_for(60ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 1);
+}
+
+TEST_F(Hedge, DoesNotWaitForTheRoundOfAReadThatOvertakes) {
+  start_client({.cache_bytes = 0}, 100);
+  start_lookup({kRow});
+  const auto request = take_message<PlanRequest>();
+  PlanReply plan = make_plan(request.message);
+  plan.grants.at(0).round_offset = 500;
+  network_.deliver_message(request.connection, plan);
   run_for(60ms);
   EXPECT_EQ(core_->get_statistics().hedged_reads, 1);
 }

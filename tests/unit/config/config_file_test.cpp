@@ -129,7 +129,8 @@ TEST(ConfigFile, AppliesOverrides) {
   ClusterConfig config;
   EXPECT_TRUE(apply_config_override("timing.lease_duration_ms=900", config).ok());
   EXPECT_EQ(config.timing.lease_duration, std::chrono::milliseconds(900));
-  EXPECT_THAT(apply_config_override("limits.token_burst=17", config).ToString(), HasSubstr("from 1 to 16"));
+  EXPECT_THAT(apply_config_override("limits.token_burst=32001", config).ToString(),
+              HasSubstr("from 1 to 32000"));
   EXPECT_THAT(apply_config_override("code=1", config).ToString(), HasSubstr("unknown key 'code'"));
 }
 

@@ -68,8 +68,12 @@ class CheckedScheduler {
   }
 
   std::vector<Round> claim_idle_rounds(Position position, Round round, uint32_t count) {
+    std::vector<RoundRange> ranges;
+    scheduler_.claim_idle_rounds(position, round, count, ranges);
     std::vector<Round> rounds;
-    scheduler_.claim_idle_rounds(position, round, count, rounds);
+    for (const RoundRange range : ranges) {
+      for (Round claimed = range.first; claimed < range.get_end(); ++claimed) rounds.push_back(claimed);
+    }
     EXPECT_LE(rounds.size(), count);
     for (const Round claimed : rounds) {
       EXPECT_LT(claimed, round);

@@ -61,13 +61,13 @@ TEST(Spares, KeepTheirGrantedRoundsWhenTheyExchangePositionsWithMembers) {
 
 TEST(CopyDirectory, CountsNoMoreRequestsThanTheGroupCanServe) {
   constexpr uint32_t kPositionCount = 7;
-  CopyDirectory directory(kPositionCount, /*seed=*/1);
+  CopyDirectory directory(kPositionCount, /*quantum_rounds=*/1, /*seed=*/1);
   std::vector<PlanJob> backlog(10'000, {.rows = {{1, 1, 0}}});
   std::vector<PlanJob*> jobs;
   for (PlanJob& job : backlog) jobs.push_back(&job);
   directory.count_requests(1, jobs, [](const RowKey& key) { return std::optional(HotRow{key}); });
-  EXPECT_GE(backlog.front().hot_rows.front()->count, kHalfLifeRounds * kPositionCount - 1);
-  EXPECT_LE(backlog.front().hot_rows.front()->count, 2 * kHalfLifeRounds * kPositionCount + 1);
+  EXPECT_GE(backlog.front().hot_rows.front()->count, kHalfLifeQuanta * kPositionCount - 1);
+  EXPECT_LE(backlog.front().hot_rows.front()->count, 2 * kHalfLifeQuanta * kPositionCount + 1);
 }
 
 // The hottest of 34 groups borrows most of its tokens. See journal/large-clusters.md.
@@ -83,7 +83,7 @@ TEST(CopyLoads, CoverLoansLargerThanTheGroup) {
   for (Round round = 1; round <= 1500; ++round) {
     for (ServerId server = round % kLoanIntervalRounds; server < kLentServerCount;
          server += kLoanIntervalRounds)
-      planner.get_loans().add_loan(round, {.term = 1, .round = round}, {server, {kHorizonRounds}});
+      planner.get_loans().add_loan(round, {.term = 1, .round = round}, {server, {kHorizonQuanta}});
     std::vector<PlanJob> jobs(kRequestsPerRound, {.requests = {request}, .rows = {{1, 1, 0}}});
     std::vector<PlanJob*> pointers;
     for (PlanJob& job : jobs) pointers.push_back(&job);
@@ -101,16 +101,16 @@ TEST(CopyLoads, CoverLoansLargerThanTheGroup) {
 TEST(CopyLoads, StayOnSufficientHoldersIfAVersionLastsFewRoundTrips) {
   const std::shared_ptr<const Layout> layout = make_layout("simplex15,simplex15", 0).value();
   const auto count_outside_locations = [&](uint32_t round_trip_rounds, uint32_t request_count) {
-    CopyPlanner planner(layout->get_parameters(), /*seed=*/1);
+    CopyPlanner planner(layout->get_parameters(), /*quantum_rounds=*/1, /*seed=*/1);
     planner.get_directory().set_round_trip(round_trip_rounds);
-    const Calendar calendar(layout->get_parameters().position_count);
+    const Calendar calendar(layout->get_parameters().position_count, 0, 1);
     int outside_count = 0;
     for (int draw = 0; draw < 20; ++draw) {
       HotRow row{.holders = layout->get_holders(0, 0)};
       row.count = request_count;
       row.commit_count = 2;  // One commit per 64 rounds.
       const std::optional<CopyLocation> location =
-          planner.choose_new_location(calendar, row, kMinCopyGainRounds);
+          planner.choose_new_location(calendar, Lane::kSmall, row, kMinCopyGainQuanta);
       outside_count += location && !row.is_holder(*location) ? 1 : 0;
     }
     return outside_count;

@@ -12,7 +12,7 @@ class GuaranteeTest : public testing::TestWithParam<std::pair<const char*, uint3
     const uint32_t hot_percent = 50 + scheduler_.draw_below(70);
     std::vector<PlanJob> jobs;
     while (request_count > 0) {
-      const size_t size = 1 + scheduler_.draw_below(std::min(request_count, kMaxBudgetedPlanItems));
+      const size_t size = 1 + scheduler_.draw_below(std::min(request_count, kMaxSmallLookupRows));
       jobs.push_back(scheduler_.draw_job(size, hot.requests, hot_percent));
       request_count -= size;
     }
@@ -72,7 +72,7 @@ TEST_P(GuaranteeTest, BatchEndsOneRoundAfterTheBacklog) {
       std::vector<PlanJob> jobs = draw_guaranteed_jobs();
       scheduler_.plan_round(next, jobs);
       ASSERT_LE(get_last_offset(jobs), backlog);
-      ASSERT_TRUE(backlog > kHorizonRounds || std::ranges::all_of(jobs, is_admitted));
+      ASSERT_TRUE(backlog > kHorizonQuanta || std::ranges::all_of(jobs, is_admitted));
     }
   }
 }

@@ -51,7 +51,7 @@ TEST_F(LagTrackerTest, OneLateClientCountsOnlyWithItsGrants) {
 }
 
 TEST_F(LagTrackerTest, QueueLagWithholdsAShareOnlyWhileTokensAreSpare) {
-  backlog_ = kHorizonRounds;
+  backlog_ = kHorizonQuanta;
   run_interval({1, 1, 1});
   const LagEstimate estimate = run_interval({1, 1, 1}, /*queue_lags=*/{100, 0, 0});
   EXPECT_EQ(estimate.lag, 50);
@@ -128,11 +128,11 @@ TEST_F(WithheldRoundsTest, EndWithTheReportIntervalOrTheNextReport) {
 
 TEST_F(WithheldRoundsTest, BecomeIdleRoundsOncePast) {
   scheduler_.withhold_rounds(7, 0, {.lag = 5}, kReportInterval);
-  std::vector<Round> idle;
+  std::vector<RoundRange> idle;
   scheduler_.claim_idle_rounds(7, 3, 2, idle);
-  EXPECT_THAT(idle, testing::ElementsAre(0, 1));
+  EXPECT_THAT(idle, testing::ElementsAre(RoundRange{0, 2}));
   scheduler_.claim_idle_rounds(7, 3, 100, idle);
-  EXPECT_THAT(idle, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(idle, testing::ElementsAre(RoundRange{0, 2}, RoundRange{2, 1}));
 }
 
 TEST(SlowPositionTest, GetsReadsOnlyWhenTheOthersHaveABacklog) {
@@ -144,7 +144,7 @@ TEST(SlowPositionTest, GetsReadsOnlyWhenTheOthersHaveABacklog) {
     PlanJob job{.requests = std::vector(request_count, SymbolRequest{.position = 7})};
     scheduler.plan_round(round, std::vector{&job});
     EXPECT_TRUE(is_admitted(job));
-    return std::ranges::count(job.grants, 7, &Grant::position);
+    return std::ranges::count_if(job.grants, [](Grant grant) { return grant.position == 7; });
   };
   EXPECT_EQ(count_slow_grants(100, 1), 0);
   EXPECT_EQ(count_slow_grants(200, 7), 0);

@@ -100,7 +100,7 @@ TEST(OverloadTest, JobLongerThanTheHorizonIsAdmittedAtOnceWhenIdle) {
   scheduler.plan_round(0, jobs);
   ASSERT_EQ(std::ranges::count_if(jobs, is_admitted), 1);
   EXPECT_EQ(get_last_offset(jobs), 85);
-  EXPECT_GT(std::max(jobs[0].retry_after_rounds, jobs[1].retry_after_rounds), 85 - kHorizonRounds);
+  EXPECT_GT(std::max(jobs[0].retry_after_rounds, jobs[1].retry_after_rounds), 85 - kHorizonQuanta);
 }
 
 // Returns a scheduler whose three replicas each have a backlog of `round_count` in round 0.
@@ -112,7 +112,7 @@ std::unique_ptr<CheckedScheduler> make_backlog(size_t round_count) {
 }
 
 TEST(OverloadTest, RefusedJobGoesFirstAndPassesTheHorizon) {
-  const auto scheduler = make_backlog(kHorizonRounds + 3);
+  const auto scheduler = make_backlog(kHorizonQuanta + 3);
   std::vector jobs(10, scheduler->draw_job(3));
   for (PlanJob& job : std::span(jobs).first(5)) job.refusal_count = 2;
   jobs[7].refusal_count = 3;
@@ -143,7 +143,7 @@ TEST(OverloadTest, RetriesAreSpacedByTheirTokens) {
 TEST(OverloadTest, RetriesOfSmallJobsAlsoFillTheServers) {
   constexpr uint32_t kPositionCount = 225;
   constexpr uint32_t kRoundCount = 10;
-  RetryPacer pacer(kPositionCount);
+  RetryPacer pacer(kPositionCount, 1);
   PlanJob job;
   job.requests.resize(2);
   for (uint32_t index = 0; index < kRoundCount * kPositionCount / 2; ++index)
@@ -163,6 +163,7 @@ TEST(OverloadTest, BackgroundJobsKeepTheirShareAndNoMore) {
   for (const size_t job_size : {16, 256}) {
     CheckedScheduler scheduler(kDefaultSpec);
     PlanJob repair = scheduler.draw_job(job_size);
+    repair.lane = Lane::kBulk;
     repair.is_background = true;
     const double share =
         static_cast<double>(run_overload(scheduler, 32, repair).extra_tokens) / kMeasuredRounds / 225;
@@ -171,17 +172,21 @@ TEST(OverloadTest, BackgroundJobsKeepTheirShareAndNoMore) {
   }
 }
 
-TEST(OverloadTest, BackgroundJobsUseAnIdleGroupWithoutALongBacklog) {
+TEST(OverloadTest, BackgroundJobsUseAnIdleGroupWithoutDelayingLookups) {
   CheckedScheduler scheduler(kDefaultSpec);
   size_t token_count = 0;
   for (Round round = 0; round < 200; ++round) {
     std::vector<PlanJob> jobs(10);
-    for (PlanJob& job : jobs) job = {.requests = scheduler.draw_job(32).requests, .is_background = true};
+    for (PlanJob& job : jobs)
+      job = {.requests = scheduler.draw_job(32).requests, .lane = Lane::kBulk, .is_background = true};
     scheduler.plan_round(round, jobs);
     for (const PlanJob& job : jobs) token_count += job.grants.size();
   }
   EXPECT_GT(token_count, 200 * 225 / 2);
-  EXPECT_LT(scheduler.get_max_backlog(200), 2 * kBackgroundHorizonRounds);
+  EXPECT_LT(scheduler.get_max_backlog(200), kBulkHorizonQuanta / 2);
+  std::vector lookups = {scheduler.draw_job(32)};
+  scheduler.plan_round(200, lookups);
+  EXPECT_EQ(lookups[0].wait_rounds, 0);
 }
 
 }  // namespace

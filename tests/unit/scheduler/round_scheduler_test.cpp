@@ -90,7 +90,7 @@ TEST(MaintenanceTest, ClaimsEachRecentIdleRoundOnce) {
   std::vector jobs = {make_repeats(1)};
   scheduler.plan_round(10'000, jobs);
   EXPECT_THAT(scheduler.claim_idle_rounds(7, 10'002, 3), ElementsAre(9'998, 9'999, 10'001));
-  EXPECT_EQ(scheduler.claim_idle_rounds(7, 10'002, 1000).size(), Calendar::kPastRounds - 4);
+  EXPECT_EQ(scheduler.claim_idle_rounds(7, 10'002, 1000).size(), Calendar::kPastQuanta - 4);
   EXPECT_EQ(scheduler.claim_idle_rounds(7, 10'252, 1000).size(), 250);
   EXPECT_EQ(scheduler.get_max_backlog(10'252), 0);
 }
@@ -108,7 +108,7 @@ TEST(MaintenanceTest, SpreadsReservationsAndLetsLookupsUseTheGaps) {
 TEST(MaintenanceTest, ReservationsAreBounded) {
   CheckedScheduler scheduler(kDefaultSpec);
   EXPECT_EQ(scheduler.reserve_rounds(0, 100, UINT32_MAX, 25).size(),
-            25 + kExtendedHorizonRounds + kMaxAgingRounds + 1);
+            25 + kExtendedHorizonQuanta + kMaxAgingQuanta + 1);
   EXPECT_TRUE(scheduler.reserve_rounds(0, 100, 1, 25).empty());
 }
 

@@ -1,6 +1,6 @@
 #include "server/read/round_gate.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
@@ -8,9 +8,20 @@
 namespace batchstore {
 namespace {
 
-using Admission = RoundGate::Admission;
+using testing::ElementsAre;
+
 constexpr Duration kRound = std::chrono::milliseconds(1);
 constexpr Round kStart = 1000;
+
+struct RecordedRun final : ReadRun {
+  void finish_reads(size_t /*first_index*/, size_t count, Admission admission) override {
+    admission == Admission::kPassed ? passed_counts.push_back(count)
+                                    : static_cast<void>(failed_count += count);
+  }
+
+  std::vector<size_t> passed_counts;
+  size_t failed_count = 0;
+};
 
 class RoundGateTest : public testing::Test {
  protected:
@@ -22,13 +33,28 @@ class RoundGateTest : public testing::Test {
     gate_->observe_heartbeat(1, kRound * uint64_t{kStart});
   }
   void run_rounds(int count) { world_.events.run_for(kRound * count); }
-  Admission read_symbol(Round round, Epoch term = 1, Duration lifetime = {}) {
-    const Admission admission = gate_->admit_read(term, round, {}, lifetime);
-    if (admission == Admission::kMustQueue) {
-      gate_->queue_read(round, {}, lifetime,
-                        [this](Admission result) { failed_count_ += result == Admission::kPassed ? 0 : 1; });
-    }
+  // Submits the reads of `count` rounds from `first` as one run. Returns the first refusal of a grant.
+  Admission submit_reads(Round first, size_t count = 1, Lane lane = Lane::kSmall, Epoch term = 1,
+                         Duration lifetime = {}) {
+    RecordedRun& run = runs_.emplace_back();
+    run.lane = lane;
+    run.lifetime = lifetime;
+    Admission admission = Admission::kPassed;
+    for (size_t index = 0; index < count && admission == Admission::kPassed; ++index)
+      admission = gate_->add_read(run, term, {first + index, {.table = static_cast<TableId>(lane)}});
+    if (!run.reads.empty()) gate_->submit_run(run);
     return admission;
+  }
+  Admission read_symbol(Round round, Epoch term = 1, Duration lifetime = {}) {
+    return submit_reads(round, 1, Lane::kSmall, term, lifetime);
+  }
+  size_t count_tokens(Lane lane) const {
+    return std::ranges::count(tokens_, static_cast<TableId>(lane), &AuditEntry::table);
+  }
+  size_t count_failed_reads() const {
+    size_t count = 0;
+    for (const RecordedRun& run : runs_) count += run.failed_count;
+    return count;
   }
 
   simulation::World world_{1};
@@ -47,7 +73,7 @@ class RoundGateTest : public testing::Test {
   ServerStatus status_;
   std::unique_ptr<RoundGate> gate_;
   Duration start_time_{};
-  int failed_count_ = 0;
+  std::deque<RecordedRun> runs_;
 };
 
 TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbeat) {
@@ -59,34 +85,85 @@ TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbe
   EXPECT_EQ(read_symbol(~Round{0}), Admission::kInvalidGrant);
 }
 
-TEST_F(RoundGateTest, EarlyReadsTakeAQuarterOfTheBurstAndThenOneTokenPerRound) {
+TEST_F(RoundGateTest, EarlyReadsTakeTheBurstAndThenShareWakeUps) {
   start_gate(16);
-  for (Round round = kStart + 30; round < kStart + 44; ++round) read_symbol(round);
-  EXPECT_EQ(tokens_.size(), 4U);
+  for (Round round = kStart + 30; round < kStart + 54; ++round) read_symbol(round);
+  EXPECT_EQ(tokens_.size(), 16U);
   run_rounds(12);
-  ASSERT_EQ(tokens_.size(), 14U);
-  EXPECT_GE(tokens_.back().time - tokens_.front().time, 10 * kRound);
+  ASSERT_EQ(tokens_.size(), 24U);
+  EXPECT_GE(tokens_.back().time - tokens_.front().time, 8 * kRound);
+  EXPECT_EQ(tokens_[17].time, tokens_[20].time);
+}
+
+TEST_F(RoundGateTest, ARunPassesInFewPieces) {
+  start_gate(16);
+  submit_reads(kStart, 45, Lane::kBulk);
+  run_rounds(30);
+  EXPECT_THAT(runs_[0].passed_counts, ElementsAre(16, 12, 12, 5));
+}
+
+TEST_F(RoundGateTest, TheBurstOfAFastDiskIsATimeUnlessTokenBurstLowersIt) {
+  config_.read_budget = 100'000;
+  for (const auto& [token_burst, expected_count] :
+       {std::pair(0U, 320U), std::pair(16U, 16U), std::pair(1000U, 320U)}) {
+    start_gate(token_burst);
+    submit_reads(100 * kStart, 1000, Lane::kBulk);
+    run_rounds(20);
+    EXPECT_EQ(runs_.back().passed_counts.front(), expected_count);
+    EXPECT_EQ(runs_.back().count_waiting_reads(), 0);
+  }
+}
+
+TEST_F(RoundGateTest, SmallReadsOvertakeBulkOnesWithoutCausingLag) {
+  start_gate(16);
+  submit_reads(kStart, 200, Lane::kBulk);
+  for (size_t index = 0; index < 50; ++index) {
+    run_rounds(2);
+    read_symbol(kStart + 200 + index);
+    EXPECT_GE(count_tokens(Lane::kSmall) + 3, index);
+  }
+  EXPECT_EQ(gate_->count_lag_rounds(), 0);
+}
+
+TEST_F(RoundGateTest, BulkReadsKeepAQuarterOfTheTokens) {
+  start_gate(16);
+  submit_reads(kStart, 200, Lane::kBulk);
+  run_rounds(1);
+  tokens_.clear();
+  for (Round round = kStart + 200; round < kStart + 600; ++round) read_symbol(round);
+  run_rounds(400);
+  EXPECT_NEAR(count_tokens(Lane::kBulk), 100, 5);
+  EXPECT_NEAR(count_tokens(Lane::kSmall), 300, 5);
+}
+
+TEST_F(RoundGateTest, UrgentMaintenanceTakesAtMostHalfOfTheContendedTokens) {
+  start_gate(16);
+  gate_->add_maintenance_rounds(std::vector<RoundRange>{{kStart, 500}}, {});
+  submit_reads(kStart + 500, 500, Lane::kBulk);
+  for (int count = 0; count < 500; ++count) gate_->request_maintenance({}, true, [] {});
+  run_rounds(400);
+  EXPECT_NEAR(status_.maintenance_tokens, 208, 16);
+  EXPECT_NEAR(status_.symbols_served, 208, 16);
 }
 
 TEST_F(RoundGateTest, ExpiredReadsCostNoToken) {
   start_gate(1);
   run_rounds(100);
-  EXPECT_EQ(read_symbol(kStart, 1, 50 * kRound), Admission::kExpired);
+  read_symbol(kStart, 1, 50 * kRound);
+  EXPECT_EQ(count_failed_reads(), 1);
   for (Round round = kStart + 60; round < kStart + 80; ++round) read_symbol(round, 1, 50 * kRound);
   process_.get_runtime().pause();
   run_rounds(100);
   process_.get_runtime().resume();
   run_rounds(1);
   EXPECT_EQ(tokens_.size(), 1U);
-  EXPECT_EQ(failed_count_, 19);
+  EXPECT_EQ(count_failed_reads(), 20);
 }
 
 TEST_F(RoundGateTest, HedgesSpendPastIdleRoundsAndLeaveSomeToWrites) {
   start_gate(16);
   EXPECT_EQ(gate_->admit_hedge(1, {}), Admission::kQueueFull);
-  std::vector<Round> idle_rounds;
-  for (Round round = kStart; round < kStart + 10; ++round) idle_rounds.push_back(round);
-  gate_->add_maintenance_rounds(idle_rounds, {});
+  gate_->add_maintenance_rounds(std::vector<RoundRange>{{kStart, 10}}, {});
   EXPECT_EQ(gate_->admit_hedge(2, {}), Admission::kInvalidGrant);
   while (gate_->admit_hedge(1, {}) == Admission::kPassed) continue;
   ASSERT_EQ(tokens_.size(), 2U);
@@ -120,20 +197,19 @@ TEST_F(RoundGateTest, ReportsItsLagAndItsNewestRead) {
 
 TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
   config_.limits.queued_reads = 2;
-  start_gate(2);
-  EXPECT_EQ(read_symbol(kStart), Admission::kPassed);
-  EXPECT_EQ(read_symbol(kStart + 5), Admission::kMustQueue);
-  EXPECT_EQ(read_symbol(kStart + 6), Admission::kMustQueue);
+  start_gate(1);
+  for (const Round round : {kStart + 0, kStart + 5, kStart + 6})
+    EXPECT_EQ(read_symbol(round), Admission::kPassed);
   EXPECT_EQ(read_symbol(kStart + 7), Admission::kQueueFull);
 }
 
 TEST_F(RoundGateTest, ANewTermFailsQueuedReads) {
-  start_gate(2);
+  start_gate(1);
   read_symbol(kStart);
   read_symbol(kStart + 5);
   gate_->observe_heartbeat(2, Duration{});
   run_rounds(10);
-  EXPECT_EQ(failed_count_, 1);
+  EXPECT_EQ(count_failed_reads(), 1);
   EXPECT_EQ(tokens_.size(), 1U);
 }
 
@@ -143,7 +219,7 @@ TEST_F(RoundGateTest, MaintenanceWaitsForARoundFromTheLeader) {
   run_rounds(10);
   EXPECT_TRUE(tokens_.empty());
   EXPECT_GT(gate_->get_reserved_round_demand(0), 0U);
-  gate_->add_maintenance_rounds(std::vector<Round>{kStart + 3}, {});
+  gate_->add_maintenance_rounds(std::vector<RoundRange>{{kStart + 3, 1}}, {});
   run_rounds(1);
   ASSERT_EQ(tokens_.size(), 1U);
   EXPECT_TRUE(tokens_[0].is_maintenance);

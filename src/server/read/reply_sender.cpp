@@ -1,0 +1,57 @@
+#include "server/read/reply_sender.h"
+
+namespace batchstore {
+namespace {
+
+void encode_reply_head(std::byte* output, uint64_t tag, ReplyCode code, size_t symbol_bytes) {
+  wire::encode_into(output, SymbolReply::kType, tag, code, static_cast<uint32_t>(symbol_bytes));
+}
+
+}  // namespace
+
+SplitFrame& ReplySender::add_frame(Destination destination, uint64_t tag, ReplyCode code,
+                                   size_t symbol_bytes) {
+  const size_t frame_bytes = kFrameOverheadBytes + kSymbolReplyHeadBytes + symbol_bytes;
+  if (destination != destination_ || frames_.size() == kMaxFramesPerSend ||
+      byte_count_ + frame_bytes > capacity_)
+    flush_replies();
+  if (frames_.empty()) {
+    destination_ = destination;
+    capacity_ = destination.is_datagram ? network_.get_datagram_capacity(destination.connection) : SIZE_MAX;
+  }
+  byte_count_ += frame_bytes;
+  ReplyHead& head = heads_[frames_.size()];
+  encode_reply_head(head.data(), tag, code, symbol_bytes);
+  return frames_.emplace_back(SplitFrame{head});
+}
+
+void ReplySender::add_reply(Destination destination, uint64_t tag, ReplyCode code, Bytes symbol) {
+  if (!destination.is_datagram) {  // The stream's own queue merges the replies.
+    std::byte* const frame =
+        network_.append_frame(destination.connection, kSymbolReplyHeadBytes + symbol.size());
+    encode_reply_head(frame, tag, code, symbol.size());
+    std::ranges::copy(symbol, frame + kSymbolReplyHeadBytes);
+    return;
+  }
+  SplitFrame& frame = add_frame(destination, tag, code, symbol.size());
+  Buffer& copy = copied_symbols_[frames_.size() - 1];
+  copy.assign(symbol.begin(), symbol.end());
+  frame.body = copy;
+  if (!timer_->is_set()) timer_->set_deadline(Duration{});
+}
+
+void ReplySender::add_borrowed_reply(Destination destination, uint64_t tag, Bytes symbol) {
+  add_frame(destination, tag, ReplyCode::kOk, symbol.size()).body = symbol;
+}
+
+void ReplySender::flush_replies() {
+  if (frames_.empty()) return;
+  if (!destination_.is_datagram ||
+      !network_.try_send_datagram(destination_.connection, frames_, Urgency::kImmediate))
+    network_.send_frames(destination_.connection, frames_);
+  frames_.clear();
+  byte_count_ = 0;
+  timer_->cancel();
+}
+
+}  // namespace batchstore

@@ -1,0 +1,46 @@
+// Sends SymbolReplies, as many per system call as possible.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/read_messages.h"
+
+namespace batchstore {
+
+// Replies leave at flush_replies, or else by the end of the event loop's turn.
+class ReplySender {
+ public:
+  struct Destination {
+    ConnectionId connection = 0;
+    bool is_datagram = false;
+    bool operator==(const Destination&) const = default;
+  };
+
+  ReplySender(Runtime& runtime, Network& network)
+      : network_(network), timer_(runtime.create_timer([this] { flush_replies(); })) {}
+
+  // Copies `symbol`.
+  void add_reply(Destination destination, uint64_t tag, ReplyCode code, Bytes symbol);
+  // `symbol` must stay valid until flush_replies, which the caller must call.
+  void add_borrowed_reply(Destination destination, uint64_t tag, Bytes symbol);
+  void flush_replies();
+
+ private:
+  using ReplyHead = std::array<std::byte, kSymbolReplyHeadBytes>;
+
+  // Appends a frame without a body, after a flush if the reply does not fit with the others.
+  SplitFrame& add_frame(Destination destination, uint64_t tag, ReplyCode code, size_t symbol_bytes);
+
+  Network& network_;
+  std::unique_ptr<Timer> timer_;
+  Destination destination_;
+  size_t byte_count_ = 0;
+  size_t capacity_ = 0;
+  std::array<ReplyHead, kMaxFramesPerSend> heads_{};
+  absl::InlinedVector<SplitFrame, kMaxFramesPerSend> frames_;
+  std::array<Buffer, kMaxFramesPerSend> copied_symbols_;
+};
+
+}  // namespace batchstore
