@@ -1,161 +1,184 @@
-/* A standby tells a cold copy that etcd has missed from disks that were mounted late, in a group with spares.
+/* A group goes back in time only by `cluster adopt-copy`, as long as the coordinators' record survives.
  *
- * Five servers fill three positions, each with a whole replica. The operator copies all disks at any time. Later
- * views evict members, rebuild them and give positions to spares. The operator then puts the copy back on any
- * servers but not on etcd, and a standby decides on the replies of any servers. A disk that is mounted late is a
- * copy whose server has been rebuilt since. Each view reaches all members that are not out at once.
+ * Three servers each hold a replica of one row, whose value counts its writes. The operator copies all disks and
+ * etcd at any instant, and later puts that copy back on any of them, repeatedly. A log that has lost its tail is such
+ * a copy too. etcd gets no stable index, as if it had been down, so only log stamps can show an old store.
  *
  * Options:
- * - EPOCH_LIMIT: The epoch of the last view (7). */
+ * - EPOCH_LIMIT: The highest epoch (4).
+ * - WRITE_LIMIT: The highest value (2). */
 
 #include "common.pml"
 
-#define IGNORE_VIEWLESS 1       /* The disks are checked even if a spare or an evicted member has heard a leader. */
-#define IGNORE_EMPTIED 2        /* An emptied disk does not count beside one that may be a cold copy. */
-#define COUNT_FORMER_MEMBERS 3  /* Neither does it beside a server that has data but no position. */
-#define KEEP_FORMER_MEMBERS 4   /* One current replica then does not suffice either. */
-#define AWAIT_ALL_SERVERS 5     /* Without a current disk, emptied ones count only if all servers answer. */
-#define AWAIT_BESIDE_OLD 6      /* That also holds beside an old disk whose server has been rebuilt. */
-#define REQUIRE_REBUILD 7       /* An old disk may be a cold copy unless its server has been rebuilt without it. */
-#define REQUIRE_SAME_TABLES 8   /* It also may if the tables have changed since. */
-#define RECORD_LATE_REBUILD 9   /* A view also records the rebuild of a server that had been evicted. */
-#define AWAIT_BESIDE_CURRENT 10 /* A majority of emptied disks awaits all servers even beside a current one. */
-#define OUTWEIGH_RUNNING 11     /* More than f = 1 old disks are checked even if a member has kept running. */
+#define RECORD_COMMITS 1   /* The leader records the holders' log stamps before it acknowledges a write. */
+#define RECORD_EPOCHS 2    /* It also records the stamp of a server that follows it. */
+#define REFUSE_OLD_STORE 3 /* A server whose log stamp is below the view's requirement adopts no FENCE. */
+#define CHECK_HISTORY 4    /* No standby takes over if the record has a later history id than etcd. */
+#define RESET_RECORD 5     /* A later history id empties the record. */
 
 #ifndef EPOCH_LIMIT
-#define EPOCH_LIMIT 7
+#define EPOCH_LIMIT 4
 #endif
-#define ALL_SERVERS 31
-#define FOR_EACH_SERVER for (server : 0 .. 4)
-#define SERVER_SET(predicate) \
-  (predicate(0) | (predicate(1) << 1) | (predicate(2) << 2) | (predicate(3) << 3) | (predicate(4) << 4))
+#ifndef WRITE_LIMIT
+#define WRITE_LIMIT 2
+#endif
+#define FOR_EACH_SERVER for (server : 0 .. 2)
+#define SERVER_SET(predicate) (predicate(0) | (predicate(1) << 1) | (predicate(2) << 2))
+/* A log stamp is an epoch and the count of the PREPAREs since its view. */
+#define STAMP(epoch) ((epoch) * (WRITE_LIMIT + 1))
+#define EPOCH_OF(stamp) ((stamp) / (WRITE_LIMIT + 1))
 
-/* etcd. The arrays are by server. */
-byte epoch = 1;
-byte members = 7;
-byte evicted; /* At most one member. */
-byte required_epochs[5] = {1, 1, 1, 0, 0};
-byte rebuilt_epochs[5];
-byte table_epoch; /* Of the last change of the tables. */
-
-/* A disk is the epoch of its last view, or 0 if it is empty. */
-byte disks[5] = {1, 1, 1, 0, 0};
-byte copies[5];
+typedef Storage {
+  byte stamps[3]; /* This and `values` are the servers' disks. */
+  byte values[3];
+  byte epoch; /* The remaining fields are etcd's view. */
+  byte history_id;
+  byte required_stamps[3]
+}
+Storage current;
+Storage copy;
 bool has_copy;
 
+/* The coordinators' record. */
+byte recorded_history_id;
+byte recorded_stamps[3];
+
+byte last_history_id;
+bool has_leader;
+bool is_open;
+byte fenced;
+byte refusing;
+
 /* Only the properties read these. */
-byte rebuilt_servers; /* Members that have been rebuilt from an empty disk since the copy. */
-bool has_table_change;
+byte acknowledged_value;
+byte reached_epoch; /* Of the last open term of this history. */
+byte old_stores;    /* They lack an acknowledged write that they had. */
+bool is_adopted;    /* No copy has been put back since the last adoption. */
 
-hidden byte server, restored, answering, informed, reverted, with_data, old, emptied, other, current, former;
-hidden byte may_be_cold_copy, is_accepted, is_accepted_if_running, is_late_mount;
-hidden byte is_copy_intact, is_late_mount_accepted;
+bool has_acknowledged_writes = true;
+bool has_single_timeline = true;
+bool is_old_store_intact = true;
+bool is_adopted_copy_accepted = true;
+hidden byte server;
 
-inline store_view() {
-  epoch++;
-  FOR_EACH_SERVER {
-    IF(CONTAINS(members & ~evicted, server)) disks[server] = epoch; required_epochs[server] = epoch END
-  }
+inline assign_etcd(source, target) {
+  target.epoch = source.epoch;
+  target.history_id = source.history_id;
+  FOR_EACH_SERVER { target.required_stamps[server] = source.required_stamps[server] }
   skip
 }
 
-#define SELF _pid
-#define CAN_STORE_VIEW (epoch < EPOCH_LIMIT)
-active [5] proctype member() {
+inline end_term() { has_leader = false; is_open = false; fenced = 0; refusing = 0 }
+
+#define HAS_LATER_DISK(server) (EPOCH_OF(current.stamps[server]) > current.epoch)
+#define HAS_LATER_RECORD(server) (EPOCH_OF(recorded_stamps[server]) > current.epoch)
+#define IS_OUTDATED(server) (current.values[server] < acknowledged_value)
+
+active proctype coordinator() {
   do
-  :: d_step { CAN_STORE_VIEW && evicted == 0 && CONTAINS(members, SELF) -> evicted = BIT(SELF); store_view() }
-  :: d_step { /* It restarts with an empty disk before its eviction. */
-      CAN_STORE_VIEW && evicted == 0 && CONTAINS(members, SELF) ->
-      store_view();
-      rebuilt_epochs[SELF] = epoch;
-      IF(has_copy) INSERT(rebuilt_servers, SELF) END;
+  :: d_step {
+      !has_leader && current.epoch < EPOCH_LIMIT && SERVER_SET(HAS_LATER_DISK) == 0 &&
+          REQUIRE(CHECK_HISTORY, recorded_history_id <= current.history_id) &&
+          (recorded_history_id != current.history_id || SERVER_SET(HAS_LATER_RECORD) == 0) ->
+      FOR_EACH_SERVER {
+        IF(HAS_RULE(RESET_RECORD) && recorded_history_id != current.history_id) recorded_stamps[server] = 0 END;
+        RAISE_TO(recorded_stamps[server], current.required_stamps[server]);
+        current.required_stamps[server] = recorded_stamps[server]
+      }
+      recorded_history_id = current.history_id;
+      current.epoch++;
+      has_leader = true
+    }
+  :: d_step { /* The row is covered once no holder is silent and one is current. */
+      has_leader && !is_open && fenced != 0 && (fenced | refusing) == 7 ->
+      has_acknowledged_writes = (fenced & SERVER_SET(IS_OUTDATED)) == 0;
+      assert(has_acknowledged_writes);
+      has_single_timeline = current.epoch > reached_epoch;
+      assert(has_single_timeline);
+      reached_epoch = current.epoch;
+      FOR_EACH_SERVER {
+        /* It moves its store aside, and rebuilds an empty one. */
+        IF(CONTAINS(refusing, server))
+          current.stamps[server] = STAMP(current.epoch);
+          current.values[server] = acknowledged_value;
+          ERASE(old_stores, server)
+        END;
+        IF(HAS_RULE(RECORD_EPOCHS)) RAISE_TO(recorded_stamps[server], current.stamps[server]) END
+      }
+      is_open = true
+    }
+  :: d_step {
+      is_open && acknowledged_value < WRITE_LIMIT ->
+      acknowledged_value++;
+      FOR_EACH_SERVER {
+        current.stamps[server]++;
+        current.values[server] = acknowledged_value;
+        IF(HAS_RULE(RECORD_COMMITS)) RAISE_TO(recorded_stamps[server], current.stamps[server]) END
+      }
       skip
     }
-  :: d_step { CAN_STORE_VIEW && evicted == BIT(SELF) -> evicted = 0; store_view() }
-  :: d_step { /* It rejoins with an empty disk. */
-      CAN_STORE_VIEW && evicted == BIT(SELF) ->
-      evicted = 0;
-      store_view();
-      IF(HAS_RULE(RECORD_LATE_REBUILD)) rebuilt_epochs[SELF] = epoch END;
-      IF(has_copy) INSERT(rebuilt_servers, SELF) END;
-      skip
-    }
-  :: d_step { /* As a spare, it takes the evicted member's position. */
-      CAN_STORE_VIEW && evicted != 0 && !CONTAINS(members, SELF) ->
-      members = members & ~evicted | BIT(SELF);
-      FOR_EACH_SERVER { IF(CONTAINS(evicted, server)) required_epochs[server] = 0; rebuilt_epochs[server] = 0 END }
-      rebuilt_servers = rebuilt_servers & members;
-      evicted = 0;
-      store_view()
+  :: d_step { has_leader -> end_term() }
+  od
+}
+
+#define SELF (_pid - 1)
+active [3] proctype server_process() {
+  do
+  :: d_step {
+      has_leader && !CONTAINS(fenced | refusing, SELF) ->
+      if
+      :: HAS_RULE(REFUSE_OLD_STORE) && current.stamps[SELF] < current.required_stamps[SELF] ->
+        is_adopted_copy_accepted = !is_adopted;
+        assert(is_adopted_copy_accepted);
+        INSERT(refusing, SELF)
+      :: else ->
+        is_old_store_intact = !CONTAINS(old_stores, SELF);
+        assert(is_old_store_intact);
+        current.stamps[SELF] = STAMP(current.epoch);
+        INSERT(fenced, SELF)
+      fi
     }
   od
 }
 
-#define DISK(server) (CONTAINS(restored, server) -> copies[server] : disks[server])
-#define HAS_DATA(server) (DISK(server) != 0)
-#define IS_REVERTED(server) (DISK(server) < disks[server])
-#define LACKS_COMMITS(server) (DISK(server) < required_epochs[server])
-#define MAY_BE_COLD_COPY(server) \
-  (HAS_RULE(REQUIRE_REBUILD) && DISK(server) >= rebuilt_epochs[server] || \
-   HAS_RULE(REQUIRE_SAME_TABLES) && DISK(server) < table_epoch)
-#define MAY_HIDE_COPY \
-  (HAS_RULE(AWAIT_ALL_SERVERS) && (HAS_RULE(AWAIT_BESIDE_OLD) || old == 0) && \
-   (emptied != 0 && current == 0 || HAS_RULE(AWAIT_BESIDE_CURRENT) && COUNT_BITS(emptied) >= 2))
-
-/* Sets `is_accepted` to whether the standby takes over, as Standby::check_disks_current decides it, and
- * `is_accepted_if_running` to the same if a member has not been restarted. */
-inline check_disks() {
-  other = answering & members & ~SERVER_SET(LACKS_COMMITS);
-  old = answering & members & ~other & with_data;
-  emptied = answering & members & ~other & ~with_data;
-  current = other & with_data;
-  former = (emptied != 0 && HAS_RULE(COUNT_FORMER_MEMBERS) -> answering & ~members & with_data : 0);
-  may_be_cold_copy = (old & SERVER_SET(MAY_BE_COLD_COPY)) != 0;
-  IF(!HAS_RULE(IGNORE_EMPTIED) || !may_be_cold_copy && former == 0) other = other | emptied END;
-  is_accepted = (COUNT_BITS(other) >= 2 ||
-                 !may_be_cold_copy && REQUIRE(KEEP_FORMER_MEMBERS, former == 0) && current != 0) &&
-                (may_be_cold_copy || former != 0 || !MAY_HIDE_COPY || answering == ALL_SERVERS);
-  is_accepted_if_running = is_accepted || !HAS_RULE(OUTWEIGH_RUNNING) || !may_be_cold_copy || COUNT_BITS(old) < 2;
-  /* The members that get views have restarted. The others may have kept running, unless they were restored. */
-  informed = answering & ~restored & (evicted | ~members);
-  IF(!HAS_RULE(IGNORE_VIEWLESS) && informed != 0) is_accepted = true END
-}
-
-/* No rule can protect a copy if the servers that answer show none of it, and are as after one lost disk. */
-inline check_properties() {
-  is_late_mount = (answering & reverted & with_data) != 0 && !has_table_change &&
-                  IS_SUBSET(answering & reverted & with_data, rebuilt_servers) && (answering & members & ~reverted) != 0;
-  is_copy_intact = !is_accepted || COUNT_BITS(reverted) < 2 || (restored & with_data) == 0 || is_late_mount ||
-                   (answering & restored & with_data & (reverted | ~members)) == 0 && (answering & with_data) != 0 &&
-                       COUNT_BITS(answering & reverted) < 2;
-  is_copy_intact = is_copy_intact &&
-                   (!is_accepted_if_running || is_late_mount || COUNT_BITS(answering & reverted & with_data) < 2 ||
-                    (answering & members & ~restored) == 0);
-  is_late_mount_accepted = is_accepted || !is_late_mount || (answering & reverted & ~with_data) != 0;
-  assert(is_copy_intact);
-  assert(is_late_mount_accepted)
-}
-
 active proctype operator() {
+  byte restored_nodes;
   do
-  :: d_step { !has_copy -> FOR_EACH_SERVER { copies[server] = disks[server] } has_copy = true }
-  :: d_step { CAN_STORE_VIEW -> store_view() }
   :: d_step {
-      CAN_STORE_VIEW && has_copy && !has_table_change ->
-      store_view();
-      table_epoch = epoch;
-      has_table_change = true
+      !has_copy && is_open ->
+      FOR_EACH_SERVER { copy.stamps[server] = current.stamps[server]; copy.values[server] = current.values[server] }
+      assign_etcd(current, copy);
+      has_copy = true
     }
-  :: d_step {
-      has_copy ->
-      for (restored : 0 .. ALL_SERVERS) {
-        reverted = members & SERVER_SET(IS_REVERTED);
-        with_data = SERVER_SET(HAS_DATA);
-        for (answering : 0 .. ALL_SERVERS) {
-          IF(COUNT_BITS(answering & members) >= 2) check_disks(); check_properties() END
+  :: atomic { /* After an adoption, Lineage handles the disks that are not put back; see histories.pml. */
+      has_copy && !has_leader ->
+      select(restored_nodes : 1 .. 15);
+      d_step {
+        IF(last_history_id != copy.history_id) restored_nodes = 15 END;
+        FOR_EACH_SERVER {
+          IF(CONTAINS(restored_nodes, server))
+            current.stamps[server] = copy.stamps[server];
+            current.values[server] = copy.values[server]
+          END
         }
+        IF(CONTAINS(restored_nodes, 3)) assign_etcd(copy, current) END;
+        old_stores = SERVER_SET(IS_OUTDATED);
+        is_adopted = false;
+        restored_nodes = 0
       }
-      skip
+    }
+  :: d_step { /* The command refuses disks of different times. */
+      !has_leader && last_history_id < 2 && current.stamps[0] == current.stamps[1] &&
+          current.stamps[1] == current.stamps[2] && current.values[0] == current.values[1] &&
+          current.values[1] == current.values[2] ->
+      last_history_id++;
+      current.history_id = last_history_id;
+      current.epoch = EPOCH_OF(current.stamps[0]);
+      FOR_EACH_SERVER { current.required_stamps[server] = 0 }
+      acknowledged_value = current.values[0];
+      reached_epoch = 0;
+      old_stores = 0;
+      is_adopted = true
     }
   od
 }

@@ -14,7 +14,7 @@
 #define REFUSE_FENCE 2      /* A server refuses a FENCE whose view has diverged from its own. */
 #define IGNORE_DIVERGED 3   /* A leader ignores the epoch of a diverged server. */
 #define UNKNOWN_DIVERGES 4  /* A view whose branch id has been discarded counts as diverged. */
-#define REFUSE_OLD_COPIES 5 /* No branch begins with a majority that needs old copies. */
+#define REFUSE_OLD_STORE 5  /* A server adopts no view that requires a later epoch of its store. */
 
 #ifndef VIEW_LIMIT
 #define VIEW_LIMIT 3
@@ -38,7 +38,7 @@ byte informed_servers; /* They have heard a leader since their start. */
 bool has_leader;
 bool has_copy;
 bool was_restored;
-byte protected_servers; /* A majority that was restored, although etcd requires later epochs of it. */
+byte protected_servers; /* They were restored, although etcd requires later epochs of them. */
 hidden byte entry;
 hidden byte node;
 
@@ -81,20 +81,16 @@ inline claim_view(answering) {
   d_step {
     !has_leader && view_count < VIEW_LIMIT ->
     related = RELATED(answering);
-    current = related & ~SERVER_SET(IS_OLD);
-    IF(COUNT_BITS(related) >= 2 && (related & SERVER_SET(IS_NEWER)) == 0 &&
-       REQUIRE(REFUSE_OLD_COPIES, (related & informed_servers) != 0 || COUNT_BITS(current) >= 2))
+    IF(COUNT_BITS(related) >= 2 && (related & SERVER_SET(IS_NEWER)) == 0)
       store_view(HAS_RULE(BEGIN_BRANCH) && (related & informed_servers) == 0);
       has_leader = true
     END;
-    related = 0;
-    current = 0
+    related = 0
   }
 }
 
 active proctype coordinator() {
   byte related;
-  byte current;
   do
   :: claim_view(3)
   :: claim_view(5)
@@ -123,7 +119,8 @@ active proctype coordinator() {
 active [3] proctype server() {
   do
   :: d_step {
-      has_leader && views[SELF].epoch < views[ETCD].epoch && REQUIRE(REFUSE_FENCE, !HAS_DIVERGED(SELF)) ->
+      has_leader && views[SELF].epoch < views[ETCD].epoch && REQUIRE(REFUSE_FENCE, !HAS_DIVERGED(SELF)) &&
+          REQUIRE(REFUSE_OLD_STORE, !IS_OLD(SELF)) ->
       has_single_history = CONTAINS(views[ETCD].ancestors, views[SELF].id);
       assert(has_single_history);
       is_copy_intact = !CONTAINS(protected_servers, SELF);
@@ -158,8 +155,7 @@ active proctype operator() {
       d_step {
         was_restored = true;
         for (node : 0 .. ETCD) { IF(CONTAINS(restored_nodes, node)) copy_view(COPY(node), node) END }
-        restored_nodes = restored_nodes & SERVER_SET(IS_OLD);
-        protected_servers = (COUNT_BITS(restored_nodes) >= 2 -> restored_nodes : 0);
+        protected_servers = restored_nodes & SERVER_SET(IS_OLD);
         restored_nodes = 0
       }
     }
