@@ -1,4 +1,4 @@
-// `cluster drain`, `undrain`, `replace`, `restart`, and the commands that repair etcd.
+// `cluster drain`, `undrain`, `replace`, `restart`, `adopt-copy`, and the commands that repair etcd.
 #include "cli/cluster_commands.h"
 #include "cluster/maintenance/maintenance.h"
 #include "cluster/maintenance/metadata_backup.h"
@@ -118,6 +118,33 @@ absl::Status run_rebuild(const RebuildOptions& options) {
   return absl::OkStatus();
 }
 
+struct AdoptionOptions {
+  ClusterLocation location;
+  Command ssh_command;
+  bool merges_catalogs = false;
+  Duration timeout = std::chrono::minutes(2);
+};
+
+void add_adoption_options(CLI::App& command, AdoptionOptions& options) {
+  add_location_options(command, options.location);
+  command.add_flag(
+      "--merge-catalogs", options.merges_catalogs,
+      "Accept groups with different tables, as in a copy that was taken during a change of them");
+  add_ssh_option(command, options.ssh_command);
+  add_duration_option(command, "--timeout", options.timeout, "Limit for each wait");
+}
+
+absl::Status run_adoption(const AdoptionOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kNode));
+  RemoteHosts hosts(options.ssh_command, session->get_directory());
+  BATCHSTORE_ASSIGN_OR_RETURN(const Catalog catalog,
+                              adopt_copy(*session, hosts, options.merges_catalogs, options.timeout));
+  fmt::print("the cluster serves a new history that begins with the servers' data (tables: {})\n",
+             catalog.tables.size());
+  return absl::OkStatus();
+}
+
 void add_compaction_options(CLI::App& command, ClusterLocation& location) {
   add_location_options(command, location);
 }
@@ -148,6 +175,9 @@ void add_maintenance_commands(CLI::App& cluster) {
   add_subcommand(cluster, "rebuild-metadata",
                  "Rebuild the content of a lost or outdated etcd from the servers", add_rebuild_options,
                  run_rebuild);
+  add_subcommand(cluster, "adopt-copy",
+                 "Go back in time to the servers' data directories, and discard all later changes",
+                 add_adoption_options, run_adoption);
   add_subcommand(cluster, "compact-etcd", "Free the space of etcd's history and clear its NOSPACE alarm",
                  add_compaction_options, run_compaction);
 }

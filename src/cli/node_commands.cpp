@@ -10,13 +10,16 @@
 #include "cli/commands.h"
 #include "cluster/audit/audit_log.h"
 #include "cluster/node.h"
+#include "cluster/process.h"
 #include "cluster/startup/descriptor_budget.h"
 #include "cluster/startup/etcd_member.h"
 #include "cluster/startup/listen_address.h"
 #include "common/errors.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
+#include "config/text_file.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/log_stamp_file.h"
 #include "etcd/etcd_maintenance.h"
 #include "etcd/etcd_store.h"
 #include "gateway/gateway.h"
@@ -24,6 +27,7 @@
 #include "metrics/metrics_endpoint.h"
 #include "server/server.h"
 #include "storage/huge_page_heap.h"
+#include "storage/old_store.h"
 #include "storage/posix_file_system.h"
 #include "witness/witness.h"
 
@@ -35,6 +39,7 @@ struct NodeOptions {
   std::string name;
   std::string log_level = "info";
   std::optional<uint32_t> io_thread_count;
+  std::filesystem::path state_directory;
 };
 
 uint32_t count_usable_cores() {
@@ -122,13 +127,15 @@ void disable_wakeup_preemption() {
   if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
-absl::Status run_server(const NodeOptions& options) {
+// Returns Aborted after it has moved an old store aside.
+absl::Status serve_store(const NodeOptions& options) {
   NodeProcess process;
   BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kServer));
   if (process.config.read_budget == 0) disable_wakeup_preemption();
   storage::reserve_huge_page_heap();
   const NodeConfig& node = *process.node.config;
   BATCHSTORE_ASSIGN_OR_RETURN(const auto files, open_posix_file_system(node.data_directory, *process.loop));
+  BATCHSTORE_RETURN_IF_ERROR(storage::finish_store_move(node.data_directory));
   std::optional<absl::Status> result;
   ServerEnvironment environment{process.config, process.layout,   process.node.index,
                                 *process.loop,  *process.network, *files};
@@ -142,14 +149,39 @@ absl::Status run_server(const NodeOptions& options) {
                                 AuditLog::open(process.config, node, *process.loop, environment.on_stopped));
     environment.on_token = [&](const AuditEntry& entry) { audit_log->append_entry(entry); };
   }
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto server, Server::start(std::move(environment)));
+  BATCHSTORE_ASSIGN_OR_RETURN(auto server, Server::start(std::move(environment)));
   BATCHSTORE_RETURN_IF_ERROR(
       process.run_loop([&] { return make_server_metrics(process.config, node, server->get_status()); }));
   if (!result) {
     server->begin_shutdown();
     process.loop->run();
   }
-  return result.value_or(absl::CancelledError("a second signal interrupted the shutdown"));
+  if (!result) return absl::CancelledError("a second signal interrupted the shutdown");
+  if (!absl::IsAborted(*result)) return *result;
+  process.metrics.clear();
+  server.reset();
+  BATCHSTORE_RETURN_IF_ERROR(storage::move_store_aside(node.data_directory));
+  return *result;
+}
+
+absl::Status run_server(const NodeOptions& options) {
+  const std::filesystem::path executable = get_executable_path();
+  if (absl::Status status = serve_store(options); !absl::IsAborted(status)) return status;
+  return execute_command({executable, "server", "--cluster", options.cluster_file, "--name", options.name,
+                          "--log-level", options.log_level});
+}
+
+absl::StatusOr<std::unique_ptr<LogStampFile>> open_log_stamps(const NodeOptions& options,
+                                                              const NodeProcess& process) {
+  const std::filesystem::path directory =
+      options.state_directory.empty() ? get_parent_directory(options.cluster_file) / kStateDirectoryName
+                                      : options.state_directory;
+  auto file = LogStampFile::open(
+      directory / fmt::format("log-stamps-{}-{}", process.config.cluster_id, process.node.config->group),
+      process.config.servers.size());
+  if (file.ok()) return file;
+  return add_error_context("a coordinator needs a writable state directory, which --state-dir names",
+                           file.status());
 }
 
 absl::Status run_coordinator(const NodeOptions& options) {
@@ -158,11 +190,12 @@ absl::Status run_coordinator(const NodeOptions& options) {
   const ClusterConfig& config = process.config;
   BATCHSTORE_ASSIGN_OR_RETURN(const auto metadata,
                               create_etcd_store(*process.loop, config.etcd, get_etcd_key_prefix(config)));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto log_stamps, open_log_stamps(options, process));
   const EtcdMonitor etcd_monitor(*process.loop, config.etcd);
   BATCHSTORE_ASSIGN_OR_RETURN(
       const auto coordinator,
       Coordinator::start({config, process.layout, process.node.index, *process.loop, *process.network,
-                          *metadata, [&] { return etcd_monitor.get_health(); }}));
+                          *metadata, log_stamps->get_table(), [&] { return etcd_monitor.get_health(); }}));
   BATCHSTORE_RETURN_IF_ERROR(process.run_loop([&] {
     return make_coordinator_metrics(config, *process.node.config, process.layout->get_parameters(),
                                     coordinator->get_status());
@@ -216,6 +249,11 @@ void add_node_command(CLI::App& app, NodeRole role, const char* description,
             "Threads for socket work, beside the planner's; default: up to 4, by the host's free cores")
         ->check(CLI::Range(0, 64))
         ->envname("BATCHSTORE_IO_THREADS");
+    command
+        ->add_option("--state-dir", options->state_directory,
+                     "Directory for the record that exposes old copies of the servers' data; default: state/ "
+                     "beside cluster.toml")
+        ->envname("BATCHSTORE_STATE_DIR");
   }
   command->callback([options, run_node] { exit_on_error(run_node(*options)); });
 }

@@ -10,6 +10,9 @@
 
 namespace batchstore {
 
+// Beside the cluster file: the default directory of the coordinators' log stamps.
+inline constexpr const char* kStateDirectoryName = "state";
+
 // Valid as long as the ClusterConfig that it came from.
 struct Node {
   NodeRole role = NodeRole::kServer;

@@ -72,6 +72,13 @@ uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
   return max_count;
 }
 
+bool CommitLog::is_synced_by(const PositionSet& positions) const {
+  const auto is_synced = [&](const Entry& entry) {
+    return entry.synced_holders.empty() || entry.synced_holders.intersects(positions);
+  };
+  return std::ranges::all_of(entries_, is_synced) && std::ranges::all_of(blocked_entries_, is_synced);
+}
+
 void CommitLog::list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const {
   auto entry = std::partition_point(entries_.begin(), entries_.end(),
                                     [&](const Entry& other) { return other.commit.index <= index; });

@@ -4,6 +4,11 @@ namespace batchstore {
 
 void CommitService::handle_request(GroupState& group, ConnectionId connection, CommitRequest request) {
   if (request.epoch != group.view.epoch) return;  // I4: the rows may have another primary by now.
+  // Before any commit, so that no client learns of one that the table does not cover.
+  for (const auto& [stamp, server] : std::exchange(request.stamps, {})) {
+    if (context_.links.contains(server))
+      context_.environment.log_stamps.raise_stamp(server, group.view.history_id, stamp);
+  }
   CommitReply reply;
   for (CommitUnit& unit : std::exchange(request.units, {})) {
     if (unit.entries.empty()) {

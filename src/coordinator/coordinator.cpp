@@ -23,6 +23,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
                      environment.runtime,
                      environment.network,
                      environment.metadata,
+                     environment.log_stamps,
                      std::move(environment.get_etcd_health)},
         cleanup_timer_(environment_.runtime.create_timer([this] { finish_term(); })) {}
 
@@ -34,7 +35,10 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   void begin_shutdown(Callback on_stopped) override {
     if (stop_timer_) return;
     stop_timer_ = environment_.runtime.create_timer(std::move(on_stopped));
-    if (!leader_) return stop_timer_->set_deadline({});
+    if (!leader_) {
+      standby_.begin_shutdown();
+      return stop_timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+    }
     // A longer handover would be slower than the expiry of the lease.
     leader_->begin_handover(context_.get_time() + context_.get_timing().lease_duration);
   }

@@ -6,7 +6,7 @@
 namespace batchstore {
 
 // The first leader of a group creates its view in the metadata store, so a new cluster needs no set-up
-// step. A coordinator keeps nothing on disk. Destroy the network and the metadata store with it.
+// step. A coordinator stores only log stamps. Destroy the network and the metadata store with it.
 class Coordinator {
  public:
   static absl::StatusOr<std::unique_ptr<Coordinator>> start(CoordinatorEnvironment environment);

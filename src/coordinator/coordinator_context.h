@@ -34,9 +34,12 @@ struct ViewProposal {
   uint64_t previous_leader_id = 0;  // Set in the first view of a term.
 };
 
+// Also raises the members' required stamps to the recorded ones.
 inline ViewProposal make_proposal(const CoordinatorContext& context, GroupView view) {
   ViewProposal proposal{std::move(view), context.catalog.get_catalog()};
-  for (const Member& member : proposal.view.members) {
+  for (Member& member : proposal.view.members) {
+    member.required_stamp = std::max(member.required_stamp, context.environment.log_stamps.get_stamp(
+                                                                member.server, proposal.view.history_id));
     const ServerLink& link = context.links.get_link(member.server);
     proposal.connections.push_back(link.has_replied ? link.connection : 0);
   }

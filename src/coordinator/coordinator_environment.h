@@ -8,6 +8,7 @@
 
 #include "code/layout.h"
 #include "config/cluster_config.h"
+#include "coordinator/log_stamp_table.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "metadata/metadata_store.h"
@@ -23,6 +24,7 @@ struct CoordinatorEnvironment {
   Runtime& runtime;
   Network& network;
   MetadataStore& metadata;
+  LogStampTable log_stamps;
   std::function<EtcdHealth()> get_etcd_health;  // Optional.
 };
 

@@ -90,7 +90,7 @@ void GroupState::end_session(Position position) {
 
 void GroupState::apply_fence_reply(Position position, FenceReply reply) {
   if (reply.epoch != sessions[position].first_epoch) return;
-  quorum.record_fence(position);
+  if (!reply.has_old_store) quorum.record_fence(position);
   recovery.add_report(view, position, std::move(reply));
 }
 

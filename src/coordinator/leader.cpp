@@ -1,5 +1,6 @@
 #include "coordinator/leader.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 namespace batchstore {
@@ -24,6 +25,7 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
       slice_count_((context.links.get_servers().size() + kServersPerSlice - 1) / kServersPerSlice),
       slice_time_(context.get_time()) {
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
+  context.environment.log_stamps.set_leader_id(first_view.view.leader_id);
   group_.previous_leader_id = first_view.previous_leader_id;
   if (CopyService* copies = plans_.get_copy_service()) {
     group_.commits.set_commit_observer(
@@ -370,6 +372,9 @@ void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
   const bool needs_notice = reply.catalog_version.generation < catalog.generation ||
                             (reply.keeps_dropped_snapshot && reply.catalog_version == catalog.get_version());
   if (reply.epoch == 0 || !needs_notice || positions_.contains(reply.server)) return;
+  // An old store stays unchanged.
+  if (reply.log_stamp < context_.environment.log_stamps.get_stamp(reply.server, group_.view.history_id))
+    return;
   context_.send(context_.links.get_link(reply.server).connection, CatalogNotice{group_.view.epoch, catalog});
 }
 
@@ -410,6 +415,8 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
       reply.progress.is_serving != session.reply.progress.is_serving) {
     event_timer_->set_deadline({});
   }
+  context_.environment.log_stamps.raise_stamp(group_.view.members[position].server, group_.view.history_id,
+                                              reply.progress.durable_stamp);
   group_.apply_heartbeat_reply(position, reply);
   monitor_.record_reply(position, reply);
   plans_.compensate_lag(position, reply);
@@ -473,7 +480,19 @@ bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
   }
 }
 
+std::string Leader::describe_old_stores() const {
+  std::vector<std::string_view> names;
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    if (group_.recovery.has_old_store(position))
+      names.push_back(group_.config.servers[group_.view.members[position].server].name);
+  }
+  if (names.empty()) return {};
+  return fmt::format("the data of {} lacks acknowledged changes, and the other servers cannot rebuild it; {}",
+                     fmt::join(names, " "), kAdoptionAdvice);
+}
+
 void Leader::fill_status(CoordinatorStatus& status) {
+  status.metadata_error = describe_old_stores();
   status.is_leader = true;
   status.accepts_reads = is_leading();
   status.accepts_writes = accepts_writes_ && status.accepts_reads;

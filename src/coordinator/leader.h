@@ -63,6 +63,8 @@ class Leader {
   void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
   void handle_catalog_request(ConnectionId connection, const CatalogRequest& request);
   void handle_view_request(ConnectionId connection, const ViewRequest& request);
+  // Returns an empty string unless old stores keep rows from being served.
+  std::string describe_old_stores() const;
   ReplyCode apply_drain_request(const DrainRequest& request);
 
   const CoordinatorContext& context_;

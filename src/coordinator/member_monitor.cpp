@@ -149,11 +149,6 @@ MembershipInput MemberMonitor::make_membership_input() const {
   for (const Position position : group_.active) {
     if (cut_off_servers.contains(group_.view.members[position].server)) input.cut_off.insert(position);
   }
-  for (const Position position : group_.view.get_positions(MemberState::kOut)) {
-    const LeaderProbeReply& reply = context_.links.get_link(group_.view.members[position].server).probe_reply;
-    if (reply.epoch < get_stamp_epoch(group_.recovery.get_required_index(position)))
-      input.reverted.insert(position);
-  }
   for (const ServerId server : context_.links.get_servers()) {
     const bool stays_full = has_space && sessions[server] == nullptr &&
                             context_.links.get_link(server).probe_reply.disk_state == DiskState::kFull;

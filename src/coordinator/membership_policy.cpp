@@ -9,12 +9,12 @@ namespace {
 
 constexpr int kMaxReturnDelayFactor = 16;  // Times the settle timeout.
 
-Member make_joiner(ServerId server, Epoch epoch, Epoch rebuilt_epoch) {
-  return {.server = server,
+Member make_joiner(const Member& previous, Epoch epoch) {
+  return {.server = previous.server,
           .state = MemberState::kCatchingUp,
           .joined_epoch = epoch,
           .reachable_epoch = epoch,
-          .rebuilt_epoch = rebuilt_epoch};
+          .required_stamp = previous.required_stamp};
 }
 
 bool has_server(const GroupView& view, ServerId server) {
@@ -64,11 +64,16 @@ void MembershipPolicy::demote_old_disks(GroupView& view) const {
   for (Position position = 0; position < view.members.size(); ++position) {
     Member& member = view.members[position];
     if (group_.recovery.get_disk_check(position) != DiskCheck::kOld) continue;
+    // An old store may have tables that have been dropped since. And if the others lack a commit, only a
+    // command may decide what to keep.
+    const bool has_old_store = group_.recovery.has_old_store(position);
+    if (has_old_store && !group_.commits.is_synced_by(group_.joined)) continue;
+    const bool has_no_rows = group_.tables.get_entries().empty() && !has_old_store;
     // Otherwise its real disk, which may only be unmounted, is needed, and must count again if it returns.
-    if (member.state == MemberState::kCatchingUp || group_.tables.get_entries().empty() ||
+    if (member.state == MemberState::kCatchingUp || has_no_rows ||
         group_.classes.is_decodable(position, sources - group_.incomplete)) {
       BATCHSTORE_PROBE("membership.old_disk_demoted");
-      member = make_joiner(member.server, view.epoch, /*rebuilt_epoch=*/view.epoch);
+      member = make_joiner(member, view.epoch);
     } else {
       BATCHSTORE_PROBE("membership.old_disk_kept");
     }
@@ -252,10 +257,8 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
     BATCHSTORE_PROBE("membership.spare_assigned");
     member = {.server = choose_spare(view, position, spares)};
     view.roster_epoch = view.epoch;
-  } else if (input.reverted.contains(position)) {
-    member.rebuilt_epoch = view.epoch;
   }
-  member = make_joiner(member.server, view.epoch, member.rebuilt_epoch);
+  member = make_joiner(member, view.epoch);
   out_time.reset();
 }
 

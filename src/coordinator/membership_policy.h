@@ -12,7 +12,6 @@ struct MembershipInput {
   PositionSet silent;         // Failed members outside this set have stalled writes, and would again.
   PositionSet full_outliers;  // Their disks are full, unlike most. They are evicted if that is possible.
   PositionSet cut_off;        // Their link to an in-sync member has failed, so they are not promoted.
-  PositionSet reverted;       // Evicted members whose disk is empty, or older than their required index.
   std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
 };
 

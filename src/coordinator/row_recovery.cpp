@@ -35,7 +35,7 @@ void RowRecovery::add_report(const GroupView& view, Position position, FenceRepl
       undecided->second.synced_holders.insert(position);
     }
   }
-  members_[position].check = DiskCheck::kUndecided;
+  members_[position].check = report.has_old_store ? DiskCheck::kOld : DiskCheck::kUndecided;
   members_[position].report = std::move(report);
 }
 

@@ -42,6 +42,8 @@ class RowRecovery {
   void finish_roll_forward(const RowKey& row) { roll_forwards_.erase(row); }
 
   DiskCheck get_disk_check(Position position) const { return members_[position].check; }
+  // Returns whether the disk is old but not empty, so that its server has refused the FENCE.
+  bool has_old_store(Position position) const { return members_[position].report.has_old_store; }
   // Returns whether the disk is old, or may lack commits that only silent holders have.
   bool is_outdated(Position position) const;
   CommitIndex get_required_index(Position position) const { return members_[position].required_index; }

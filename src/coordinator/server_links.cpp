@@ -87,6 +87,8 @@ void ServerLinks::record_probe_reply(ServerId server, const LeaderProbeReply& re
   }
   if (link.has_diverged) return;
   record_reply(server, reply.request_time);
+  if (reply.durable_stamp != 0)
+    environment_.log_stamps.raise_stamp(server, reply.history_id, reply.durable_stamp);
   link.probe_reply_time = environment_.runtime.get_time();
   if (reply.catalog_version != link.probe_reply.catalog_version) link.catalog_time = link.probe_reply_time;
   link.probe_reply = reply;

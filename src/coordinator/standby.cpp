@@ -12,14 +12,6 @@ namespace {
 
 constexpr size_t kMaxClaimCount = 16;
 
-// The generation that begins a branch changes no table.
-bool has_table_change_since(const Catalog& catalog, uint64_t generation) {
-  const auto is_later = [&](const auto& entry) { return entry.generation > generation; };
-  return generation + kMaxRecentChangeCount <= catalog.generation ||
-         std::ranges::any_of(catalog.tables, is_later) ||
-         std::ranges::any_of(catalog.released_names, is_later);
-}
-
 }  // namespace
 
 Standby::Standby(const CoordinatorContext& context, ClusterConfig& config,
@@ -60,6 +52,11 @@ void Standby::start_watching() {
   metadata_monitor_.reset_history();
   mtu_monitor_.reset_history();
   timer_->set_deadline({});
+}
+
+void Standby::begin_shutdown() {
+  timer_->cancel();
+  probe_servers(/*probes_all=*/true);
 }
 
 void Standby::run_tick() {
@@ -301,78 +298,25 @@ absl::Status Standby::check_view(const GroupView& view, const ServerEpochs& epoc
     return absl::FailedPreconditionError(
         "the view in etcd does not match the cluster file's code and servers");
   }
-  return absl::OkStatus();
+  return check_log_stamps(view);
 }
 
-// A Fence applies etcd's catalog, drops included, and its required indexes. If the disks are a cold copy that
-// etcd has missed, that would destroy the copy. The exception is for disks that were mounted late, whose
-// servers have been rebuilt without them. A server that was a spare at the time of the copy has an empty disk
-// in it, so an empty disk does not count if another may be from such a copy.
-absl::Status Standby::check_disks_current(const GroupView& view) const {
-  std::vector<std::string> old_names;
-  size_t other_count = 0;
-  size_t emptied_count = 0;
-  size_t unfenced_old_count = 0;  // Old copies whose servers have heard no leader since their start.
-  PositionSet current;
-  bool may_be_cold_copy = false;
-  bool has_unknown_disk = false;  // A server of 0.5.0 reports neither its lineage nor its complete_index.
-  for (Position position = 0; position < view.members.size(); ++position) {
-    const Member& member = view.members[position];
-    if (!has_recent_reply(member.server) || has_diverged(member.server, view)) continue;
-    const LeaderProbeReply& reply = context_.links.get_link(member.server).probe_reply;
-    if (is_old_copy(member, reply.complete_index)) {
-      old_names.push_back(context_.environment.config.servers[member.server].name);
-      if (reply.leader_stamp.term == 0) ++unfenced_old_count;
-      may_be_cold_copy |=
-          get_stamp_epoch(reply.complete_index) >= member.rebuilt_epoch ||
-          has_table_change_since(context_.catalog.get_catalog(), reply.catalog_version.generation);
-    } else if (reply.epoch == 0 &&
-               get_stamp_epoch(member.required_index) >= std::max<Epoch>(member.joined_epoch, 1)) {
-      ++emptied_count;
-    } else {
-      ++other_count;
-      if (reply.complete_index != 0) current.insert(position);
-      has_unknown_disk |= reply.epoch != 0 && context_.links.get_link(member.server).lineage.epoch == 0;
-    }
-  }
-  // A member that has kept running outweighs only f such copies.
-  if (has_heard_leader(view) &&
-      (!may_be_cold_copy || unfenced_old_count <= context_.get_parameters().fault_limit))
-    return absl::OkStatus();
-  bool has_former_member = false;
-  for (const ServerId server : context_.links.get_servers()) {
-    if (emptied_count == 0 || std::ranges::count(view.members, server, &Member::server) != 0 ||
-        !has_recent_reply(server) || context_.links.get_link(server).probe_reply.complete_index == 0)
-      continue;
-    has_former_member = true;
-    old_names.push_back(context_.environment.config.servers[server].name);
-  }
-  std::vector<std::string> silent_names;
-  for (const ServerId server : context_.links.get_servers()) {
-    if (!has_recent_reply(server) && !config_.servers[server].is_removed)
-      silent_names.push_back(config_.servers[server].name);
-  }
-  const bool may_hide_cold_copy = (emptied_count != 0 && current.empty() && !has_unknown_disk) ||
-                                  (emptied_count >= context_.get_majority() && view.roster_epoch != 0);
-  if (!may_be_cold_copy && !has_former_member && may_hide_cold_copy && !silent_names.empty()) {
+absl::Status Standby::check_log_stamps(const GroupView& view) const {
+  const LogStampTable& stamps = context_.environment.log_stamps;
+  if (const auto latest = stamps.find_latest_epoch(); latest > std::pair(view.history_id, view.epoch)) {
     return absl::DataLossError(fmt::format(
-        "members that answer have lost their data; start or replace the group's other servers: {}{}",
-        fmt::join(silent_names, " "),
-        current.empty()
-            ? ""
-            : "; if those hold no cold copy, leave only a minority of the members running without "
-              "data until the group has a leader"));
+        "the servers and etcd have gone back in time: they have epoch {} of history {}, but {} has recorded "
+        "epoch {} of history {}; {}",
+        view.epoch, view.history_id, config_.coordinators[context_.environment.index].name, latest.second,
+        latest.first, kAdoptionAdvice));
   }
-  if (!may_be_cold_copy && !has_former_member) other_count += emptied_count;
-  const bool is_repairable =
-      !may_be_cold_copy && !has_former_member && can_decode_every_row(*context_.environment.layout, current);
-  if (other_count >= context_.get_majority() || is_repairable) return absl::OkStatus();
-  return absl::DataLossError(fmt::format(
-      "the data of {} is older than etcd's; start them with their current data, or without data if the other "
-      "servers can rebuild it; to go back to this copy instead, stop etcd, put back its members from the "
-      "same "
-      "copy and move aside the data of those that have none",
-      fmt::join(old_names, " ")));
+  // After a restart of all servers, only the last leader's table may show that their stores are old.
+  if (view.leader_id != 0 && view.leader_id != stamps.get_leader_id() && !has_heard_leader(view) &&
+      context_.get_time() - missing_since_.value_or(context_.get_time()) <
+          context_.get_timing().get_settle_timeout()) {
+    return absl::AbortedError("the last leader may be starting");
+  }
+  return absl::OkStatus();
 }
 
 void Standby::claim_view(StoredValue<GroupView> stored) {
@@ -394,7 +338,6 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   view.term = ++view.epoch;
   const uint64_t previous_leader_id =
       std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
-  if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
   if (!has_heard_leader(view)) {
     std::vector<Epoch> server_epochs;
     for (const ServerId server : context_.links.get_servers())
@@ -407,7 +350,7 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   claims_.push_back(make_proposal(context_, view));
   claims_.back().previous_leader_id = previous_leader_id;
   context_.environment.metadata.compare_and_swap(
-      get_view_key(context_.get_group()), stored.revision, encode_metadata(view),
+      get_view_key(context_.get_group()), stored.revision, encode_metadata(claims_.back().view),
       [this](const absl::StatusOr<int64_t>& revision) {
         revision.ok() ? begin_term(claims_.back(), *revision) : abandon_campaign(revision.status());
       });

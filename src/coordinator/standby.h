@@ -18,6 +18,8 @@ class Standby {
           absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected);
 
   void start_watching();
+  // Probes all servers once more, so that their log stamps are recorded, and campaigns no more.
+  void begin_shutdown();
   // Call when a server has said that its connection from the leader has closed.
   void handle_leader_closure();
 
@@ -52,7 +54,7 @@ class Standby {
   bool has_heard_leader(const GroupView& view) const;
   // `epochs` were reported before `view` was read.
   absl::Status check_view(const GroupView& view, const ServerEpochs& epochs) const;
-  absl::Status check_disks_current(const GroupView& view) const;
+  absl::Status check_log_stamps(const GroupView& view) const;
   void claim_view(StoredValue<GroupView> stored);
   void begin_term(ViewProposal proposal, int64_t revision);
   void abandon_campaign(const absl::Status& cause);

@@ -73,10 +73,6 @@ absl::StatusOr<GatewayJson> call_gateway(const EtcdConfig& config, const char* p
 
 GatewayJson make_key_request(const std::string& key) { return {{"key", absl::Base64Escape(key)}}; }
 
-std::string get_cluster_id(const GatewayJson& response) {
-  return find_member(response, "/header/cluster_id").dump();
-}
-
 // Runs `call` concurrently, with a configuration for each single endpoint. Returns the successful responses.
 std::vector<GatewayJson> call_each_endpoint(
     const EtcdConfig& config, const std::function<absl::StatusOr<GatewayJson>(const EtcdConfig&)>& call) {
@@ -203,44 +199,6 @@ bool is_etcd_member_unregistered(const EtcdConfig& config, const NodeConfig& mem
   return list.ok() && std::ranges::all_of(config.members, [&](const NodeConfig& node) {
            return is_listed(*list, node) == (node.name != member.name);
          });
-}
-
-absl::Status update_etcd_peer_address(const EtcdConfig& config, const NodeConfig& member) {
-  const EtcdConfig peers = select_other_members(config, member, &NodeConfig::address);
-  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson list, read_member_list(peers));
-  if (is_listed(list, member)) return absl::OkStatus();
-  // Its own list has the id of its data. The update fails if the others have removed that id.
-  const std::string url = "https://" + member.peer_address;
-  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson entries,
-                              call_gateway(select_endpoints(peers, {url}), "/members", nullptr));
-  for (const GatewayJson& entry : entries) {
-    if (split_member_name(entry).first != member.name) continue;
-    return call_gateway(peers, "/v3/cluster/member/update",
-                        {{"ID", find_member(entry, "/id").dump()}, {"peerURLs", GatewayJson::array({url})}},
-                        kMembershipChangeTimeout)
-        .status();
-  }
-  return absl::NotFoundError(member.name + " is not in its own member list");
-}
-
-std::vector<EtcdKeyState> read_key_from_peers(const EtcdConfig& config, const NodeConfig& member,
-                                              const std::string& key) {
-  const auto read_key = [&](const EtcdConfig& endpoint) {
-    return call_gateway(endpoint, "/v3/kv/range", make_key_request(key));
-  };
-  std::vector<EtcdKeyState> states;
-  for (const GatewayJson& response :
-       call_each_endpoint(select_other_members(config, member, &NodeConfig::address), read_key))
-    states.push_back({get_cluster_id(response), !find_member(response, "/kvs").empty()});
-  return states;
-}
-
-absl::StatusOr<std::string> create_key_through_peers(const EtcdConfig& config, const NodeConfig& member,
-                                                     const std::string& key) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson response,
-                              call_gateway(select_other_members(config, member, &NodeConfig::address),
-                                           "/v3/kv/put", make_key_request(key)));
-  return get_cluster_id(response);
 }
 
 absl::Status compact_etcd(const EtcdConfig& config) {

@@ -52,23 +52,6 @@ absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const N
 // outdated address, since etcd would then not let this one join anew. Blocks.
 bool is_etcd_member_unregistered(const EtcdConfig& config, const NodeConfig& member);
 
-// For a running member. A cold copy from before a move lists its identity at its earlier peer address, which
-// this replaces. Blocks.
-absl::Status update_etcd_peer_address(const EtcdConfig& config, const NodeConfig& member);
-
-struct EtcdKeyState {
-  std::string cluster_id;  // etcd's own.
-  bool exists = false;
-};
-
-// Makes a linearizable read of `key` on each member but `member`, and omits those that fail. Blocks.
-std::vector<EtcdKeyState> read_key_from_peers(const EtcdConfig& config, const NodeConfig& member,
-                                              const std::string& key);
-
-// Commits `key` with an empty value through any member but `member`, and returns etcd's cluster id. Blocks.
-absl::StatusOr<std::string> create_key_through_peers(const EtcdConfig& config, const NodeConfig& member,
-                                                     const std::string& key);
-
 // Discards all old revisions, returns their space to the file system, and clears the NOSPACE alarms. Skips a
 // member that fails, with a warning. Blocks.
 absl::Status compact_etcd(const EtcdConfig& config);

@@ -3,9 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "common/errors.h"
 #include "config/cluster_layout.h"
-#include "metadata/rebuild_checks.h"
 
 namespace batchstore {
 namespace {
@@ -14,16 +15,20 @@ namespace {
 // completed, which only a silent server or a paused coordinator has seen.
 constexpr uint32_t kCounterMargin = 1024;
 
-using Replies = std::vector<std::optional<MetadataReply>>;
+// A group's newest view, with the catalog of its FENCE.
+struct LoggedState {
+  GroupView view;
+  Catalog catalog;
+  std::vector<Epoch> server_epochs;
+};
 
 // Keeps the newest entry of each table, unless some catalog has dropped it or gave its id to another table.
 // Neither happens to an acknowledged table that still exists, since every group has logged it.
-Catalog merge_catalogs(const Replies& replies) {
+Catalog merge_catalogs(std::span<const LoggedState> groups) {
   absl::btree_map<TableId, TableSpec> tables;
   Catalog merged;
-  for (const std::optional<MetadataReply>& reply : replies) {
-    if (!reply) continue;
-    const Catalog& catalog = reply->catalog;
+  for (const LoggedState& group : groups) {
+    const Catalog& catalog = group.catalog;
     absl::btree_map<TableId, TableSpec> kept(tables.lower_bound(catalog.next_table_id), tables.end());
     for (const TableSpec& table : catalog.tables) {
       const auto known = tables.find(table.id);
@@ -39,102 +44,206 @@ Catalog merge_catalogs(const Replies& replies) {
     merged.next_table_id = std::max(merged.next_table_id, catalog.next_table_id);
   }
   for (auto& [id, table] : tables) merged.tables.push_back(std::move(table));
-  merged.rebuild_generation = merged.generation += kCounterMargin;
-  merged.next_table_id += kCounterMargin;
   return merged;
 }
 
-GroupView find_newest_view(const ClusterConfig& config, GroupId group, const Replies& replies) {
-  GroupView view;
+absl::StatusOr<LoggedState> find_logged_state(const ClusterConfig& config, GroupId group,
+                                              const MetadataReplies& replies) {
+  std::vector<ServerId> servers;
   for (ServerId server = 0; server < replies.size(); ++server) {
-    const std::optional<MetadataReply>& reply = replies[server];
-    if (reply && config.servers[server].group == group && reply->view.epoch > view.epoch) view = reply->view;
+    if (replies[server] && config.servers[server].group == group) servers.push_back(server);
   }
-  return view;
+  if (servers.empty()) return LoggedState{};
+  // Of equal views, one with a later catalog belongs to a server that has been evicted since.
+  const ServerId newest = std::ranges::max(servers, {}, [&](ServerId server) {
+    const MetadataReply& reply = *replies[server];
+    return std::tuple(reply.view.history_id, reply.view.epoch, ~reply.catalog.generation);
+  });
+  LoggedState state{replies[newest]->view, replies[newest]->catalog};
+  std::array<std::vector<std::string>, 2> sides;  // By whether they have diverged from that view.
+  for (const ServerId server : servers) {
+    const MetadataReply& reply = *replies[server];
+    if (reply.view.epoch == 0) continue;
+    sides.at(have_diverged(reply.view.get_lineage(), state.view.get_lineage()) ? 1 : 0)
+        .push_back(config.servers[server].name);
+    state.server_epochs.push_back(reply.view.epoch);
+    for (Member& member : state.view.members)
+      member.required_index = get_required_index(member, reply.stable_index);
+  }
+  if (sides[1].empty()) return state;
+  if (sides[0].size() > sides[1].size()) std::swap(sides[0], sides[1]);
+  return make_failed_precondition(
+      "the history of {} has diverged from that of other servers of group {}, such as {}; {}",
+      fmt::join(sides[0], " "), group, sides[1].front(), kDivergenceAdvice);
 }
 
-std::vector<Epoch> list_server_epochs(const ClusterConfig& config, GroupId group, const Replies& replies) {
-  std::vector<Epoch> epochs;
-  for (ServerId server = 0; server < replies.size(); ++server) {
-    const std::optional<MetadataReply>& reply = replies[server];
-    if (reply && config.servers[server].group == group) epochs.push_back(reply->view.epoch);
-  }
-  return epochs;
-}
-
-// Returns whether the disk behind `reply` lacks an epoch or a commit in which `member` of `view` has taken
-// part.
-bool is_old_disk(const MetadataReply& reply, const GroupView& view, const Member& member) {
-  if (is_old_copy(member, reply.complete_index)) return true;
-  const GroupView& logged = reply.view;
-  const Epoch branch_epoch =
-      member.is_active() && !view.branches.empty() ? view.branches.back().first_epoch : 0;
-  return logged.epoch == 0 || logged.epoch < std::max(branch_epoch, get_stamp_epoch(member.required_index));
+// Returns whether the disk behind `reply` lacks an epoch or a commit in which `member` has taken part.
+bool is_old_disk(const MetadataReply& reply, const Member& member) {
+  return is_old_store(member, reply.complete_index, reply.log_stamp) || reply.view.epoch == 0 ||
+         reply.view.epoch < get_stamp_epoch(member.required_index);
 }
 
 // Such a member may have applied a later catalog, so it must catch up when it returns.
 absl::Status evict_silent_members(const ClusterConfig& config, const LayoutParameters& parameters,
-                                  const Replies& replies, GroupView& view) {
+                                  const MetadataReplies& replies, std::span<Member> members) {
   std::vector<std::string> silent_names;
   std::vector<std::string> current_names;
   bool has_old_copy = false;
-  for (Member& member : view.members) {
+  for (Member& member : members) {
     if (member.server >= replies.size()) {
       return make_failed_precondition("its view names server {}, but the cluster file lists only {} servers",
                                       member.server, replies.size());
     }
     const std::optional<MetadataReply>& reply = replies[member.server];
-    const bool is_current = reply && !is_old_disk(*reply, view, member);
+    const bool is_current = reply && !is_old_disk(*reply, member);
     if (is_current) current_names.push_back(config.servers[member.server].name);
     if (member.state == MemberState::kOut || is_current) continue;
     has_old_copy |= reply && reply->view.epoch != 0;
     member.state = MemberState::kOut;
     silent_names.push_back(config.servers[member.server].name);
   }
-  const size_t missing_count = view.members.size() - view.get_positions(MemberState::kInSync).size();
+  const size_t missing_count =
+      members.size() - std::ranges::count(members, MemberState::kInSync, &Member::state);
   if (silent_names.empty() || missing_count <= parameters.fault_limit) return absl::OkStatus();
+  std::string advice = has_old_copy ? "; to go back to their older data, run `cluster adopt-copy`" : "";
+  if (has_old_copy && !current_names.empty()) {
+    advice += fmt::format(" after putting back the same copy on, or moving aside the data directories of: {}",
+                          fmt::join(current_names, " "));
+  }
   return make_failed_precondition(
       "{} of its positions would be out of sync, more than f = {}; start these servers with their data: {}{}",
-      missing_count, parameters.fault_limit, fmt::join(silent_names, " "),
-      has_old_copy
-          ? fmt::format("; to go back to their older data instead, use a copy that has not started since, "
-                        "and move aside the data directories of: etcd {}",
-                        fmt::join(current_names, " "))
-          : "");
+      missing_count, parameters.fault_limit, fmt::join(silent_names, " "), advice);
+}
+
+absl::StatusOr<std::vector<LoggedState>> find_logged_states(const ClusterConfig& config,
+                                                            const LayoutParameters& parameters,
+                                                            const MetadataReplies& replies) {
+  std::vector<LoggedState> groups;
+  uint32_t group_count = 0;
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    BATCHSTORE_ASSIGN_OR_RETURN(groups.emplace_back(), find_logged_state(config, group, replies));
+    group_count = std::max(group_count, groups.back().catalog.group_count);
+  }
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    GroupView& view = groups[group].view;
+    if (view.epoch == 0 && group >= get_active_group_count(config, parameters, group_count)) continue;
+    BATCHSTORE_RETURN_IF_ERROR(add_error_context(
+        fmt::format("cannot rebuild the view of group {}", group),
+        view.epoch == 0 ? make_failed_precondition("none of its servers is running with its data")
+                        : evict_silent_members(config, parameters, replies, view.members)));
+  }
+  return groups;
+}
+
+// A server that is empty in the copy logs the view of any leader, and would pass for the newest.
+absl::Status check_empty_servers(const ClusterConfig& config, const MetadataReplies& replies) {
+  std::vector<Epoch> data_epochs(config.group_count);
+  for (ServerId server = 0; server < replies.size(); ++server) {
+    Epoch& epoch = data_epochs[config.servers[server].group];
+    if (replies[server] && replies[server]->complete_index != 0)
+      epoch = std::max(epoch, replies[server]->view.epoch);
+  }
+  std::vector<std::string> names;
+  for (ServerId server = 0; server < replies.size(); ++server) {
+    if (replies[server] && replies[server]->view.epoch > data_epochs[config.servers[server].group])
+      names.push_back(config.servers[server].name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return make_failed_precondition(
+      "these servers have no data, but a later view than all that have: {}; stop them, and put back their "
+      "copies or empty their data directories",
+      fmt::join(names, " "));
+}
+
+// The counters of the result also exceed those of `floor`.
+ClusterMetadata make_metadata(std::vector<LoggedState> groups, const ClusterMetadata& floor) {
+  ClusterMetadata metadata{.catalog = merge_catalogs(groups)};
+  Catalog& catalog = metadata.catalog;
+  catalog.generation = std::max(catalog.generation, floor.catalog.generation) + kCounterMargin;
+  catalog.rebuild_generation = catalog.generation;
+  catalog.next_table_id = std::max(catalog.next_table_id, floor.catalog.next_table_id) + kCounterMargin;
+  for (GroupId group = 0; group < groups.size(); ++group) {
+    GroupView& view = metadata.views.emplace_back(std::move(groups[group].view));
+    if (view.epoch == 0) continue;
+    // A disk that returns with a later view of the old history must not be overwritten.
+    append_branch(view.branches,
+                  {view.epoch + 1, mix_bits(view.leader_id + view.epoch + view.history_id) | 1U},
+                  groups[group].server_epochs);
+    if (group < floor.views.size()) view.epoch = std::max(view.epoch, floor.views[group].epoch);
+    view.term = view.epoch += kCounterMargin;
+    view.leader_id = 0;
+  }
+  return metadata;
 }
 
 }  // namespace
 
 absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
-                                                 const LayoutParameters& parameters, const Replies& replies,
+                                                 const LayoutParameters& parameters,
+                                                 const MetadataReplies& replies,
                                                  const ClusterMetadata& stored) {
-  BATCHSTORE_RETURN_IF_ERROR(check_single_history(config, replies));
-  ClusterMetadata metadata{.catalog = merge_catalogs(replies)};
-  for (GroupId group = 0; group < config.group_count; ++group) {
-    GroupView& view = metadata.views.emplace_back(find_newest_view(config, group, replies));
-    if (view.epoch == 0 && group >= get_active_group_count(config, parameters, metadata.catalog.group_count))
-      continue;
-    absl::Status status = view.epoch == 0
-                              ? make_failed_precondition("none of its servers is running with its data")
-                              : evict_silent_members(config, parameters, replies, view);
-    if (group < stored.views.size() && stored.views[group].epoch >= view.epoch &&
-        !have_diverged(stored.views[group].get_lineage(), view.get_lineage())) {
-      // Its required indexes show whether the disks are old copies. No server may have seen its last branch.
-      GroupView stored_view{.members = stored.views[group].members};
-      status.Update(evict_silent_members(config, parameters, replies, stored_view));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups,
+                              find_logged_states(config, parameters, replies));
+  for (GroupId group = 0; group < stored.views.size(); ++group) {
+    const GroupView& view = groups[group].view;
+    GroupView stored_view = stored.views[group];
+    if (view.epoch == 0 || stored_view.history_id < view.history_id) continue;
+    if (stored_view.history_id > view.history_id) {
+      return make_failed_precondition("the servers of group {} have an earlier history than etcd; {}", group,
+                                      kAdoptionAdvice);
     }
-    if (!status.ok())
-      return add_error_context(fmt::format("cannot rebuild the view of group {}", group), status);
-    // A disk that returns with a later view of the old history must not be overwritten.
-    append_branch(view.branches, {view.epoch + 1, mix_bits(view.leader_id + view.epoch) | 1U},
-                  list_server_epochs(config, group, replies));
-    view.term = view.epoch += kCounterMargin;
-    view.leader_id = 0;
+    // Its requirements show whether the disks are old copies.
+    if (stored_view.epoch >= view.epoch && !have_diverged(stored_view.get_lineage(), view.get_lineage())) {
+      BATCHSTORE_RETURN_IF_ERROR(
+          add_error_context(fmt::format("cannot rebuild the view of group {}", group),
+                            evict_silent_members(config, parameters, replies, stored_view.members)));
+    }
   }
-  BATCHSTORE_RETURN_IF_ERROR(check_catalog_on_members(config, replies, metadata.views, stored.catalog));
-  BATCHSTORE_RETURN_IF_ERROR(check_groups_agree(config, replies, stored.catalog, metadata.catalog));
-  BATCHSTORE_RETURN_IF_ERROR(
-      check_tables_kept(config, parameters, replies, stored.catalog, metadata.catalog));
+  return make_metadata(std::move(groups), {});
+}
+
+absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& config,
+                                                         const LayoutParameters& parameters,
+                                                         MetadataReplies replies,
+                                                         const ClusterMetadata& stored,
+                                                         const Adoption& adoption) {
+  BATCHSTORE_RETURN_IF_ERROR(check_empty_servers(config, replies));
+  uint64_t history_id = adoption.min_history_id;
+  for (const GroupView& view : stored.views) history_id = std::max(history_id, view.history_id + 1);
+  for (std::optional<MetadataReply>& reply : replies) {
+    if (!reply) continue;
+    history_id = std::max(history_id, reply->view.history_id + 1);
+    // A server that is not old has logged these from a leader that the others have refused.
+    for (Member& member : reply->view.members) member.required_stamp = 0;
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups,
+                              find_logged_states(config, parameters, replies));
+  for (GroupId group = 0; group < groups.size(); ++group) {
+    LoggedState& state = groups[group];
+    state.view.history_id = history_id;
+    // A change of the catalog waits only for the groups of the pools that it touches.
+    const PoolId pool = config.get_pool_id(group);
+    const GroupId first_group = get_operation_group(config, pool);
+    const Catalog& first_catalog = groups[first_group].catalog;
+    const auto in_pool = std::views::filter([&](const TableSpec& table) { return table.pool == pool; });
+    if (state.view.epoch == 0 || adoption.merges_catalogs ||
+        std::ranges::equal(state.catalog.tables | in_pool, first_catalog.tables | in_pool))
+      continue;
+    return make_failed_precondition(
+        "groups {} and {} have different tables (catalog generations {} and {}); put back the same copy on "
+        "all "
+        "servers, and empty the data directories of those that were added after it; if the copy was taken "
+        "during a change of the tables, pass --merge-catalogs",
+        first_group, group, first_catalog.generation, state.catalog.generation);
+  }
+  ClusterMetadata floor = stored;
+  floor.catalog.generation = std::max(floor.catalog.generation, history_id);
+  ClusterMetadata metadata = make_metadata(std::move(groups), floor);
+  // As after a restore, no write through a handle of an earlier history applies.
+  for (TableSpec& table : metadata.catalog.tables) {
+    if (table.is_snapshot() || !is_published(table.state) || table.restore_source_id != 0) continue;
+    table.generation = table.restore_generation = metadata.catalog.generation;
+  }
   return metadata;
 }
 

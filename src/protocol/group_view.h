@@ -41,8 +41,7 @@ struct Member {
   Epoch reachable_epoch = 0;       // It has been neither unreachable nor out since this epoch began.
   CommitIndex required_index = 0;  // Its disk has had the bytes of all its commits up to here.
   bool is_lagging = false;         // It is the primary only of rows that have no other holder in sync.
-  Epoch rebuilt_epoch = 0;      // The last epoch that began to rebuild an empty or old disk of this server.
-  LogStamp required_stamp = 0;  // The log of this server has durably reached it.
+  LogStamp required_stamp = 0;     // The log of this server has durably reached it while in sync.
   std::string unknown_fields;
   bool operator==(const Member&) const = default;
 
@@ -66,15 +65,13 @@ inline CommitIndex get_required_index(const Member& member, CommitIndex stable_i
 }
 
 // Returns whether a store with `complete_index` and `log_stamp` has data, but lacks some that `member` has
-// made durable.
+// made durable. An unfinished catch-up does not count, since the earlier store may have the last copy of a
+// row.
 inline bool is_old_store(const Member& member, CommitIndex complete_index, LogStamp log_stamp) {
-  const bool lacks_commits =
-      complete_index < member.required_index && get_stamp_epoch(member.required_index) >= member.joined_epoch;
+  const bool lacks_commits = member.state != MemberState::kCatchingUp &&
+                             complete_index < member.required_index &&
+                             get_stamp_epoch(member.required_index) >= member.joined_epoch;
   return complete_index != 0 && (lacks_commits || log_stamp < member.required_stamp);
-}
-
-inline bool is_old_copy(const Member& member, CommitIndex complete_index) {
-  return is_old_store(member, complete_index, member.required_stamp);
 }
 
 struct GroupView {

@@ -6,12 +6,10 @@
 namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, is_ready, leader_silence,
-                           leader_stamp, has_leader_closed, disk_state, catalog_version, lineage,
-                           complete_index, history_id, log_stamp, durable_stamp, keeps_dropped_snapshot,
-                           has_refused_catalog)
+                           leader_stamp, has_leader_closed, disk_state, catalog_version, lineage, history_id,
+                           log_stamp, durable_stamp, keeps_dropped_snapshot, has_refused_catalog)
 
-BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows,
-                           checks_reverted_stores)
+BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, epoch, catalog)
 

@@ -50,7 +50,6 @@ struct LeaderProbeReply {
   DiskState disk_state = DiskState::kNormal;
   CatalogVersion catalog_version;  // Of the server's view.
   Lineage lineage;                 // Of that view. Empty except in the first reply per connection and branch.
-  CommitIndex complete_index = 0;  // See FenceReply.
   uint64_t history_id = 0;         // Of that view.
   LogStamp log_stamp = 0;
   LogStamp durable_stamp = 0;           // As in MemberProgress.
@@ -67,7 +66,6 @@ struct Fence {
   Catalog catalog;
   PositionSet new_sessions;      // These members send a FenceReply. The others have had the previous view.
   bool has_closed_rows = false;  // If not, a FenceReply lists no deltas.
-  bool checks_reverted_stores = false;  // The leader reads FenceReply::has_reverted_store, unlike 0.5.0.
 };
 BATCHSTORE_DECLARE_PROTOBUF(Fence);
 

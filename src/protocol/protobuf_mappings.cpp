@@ -9,7 +9,7 @@
 namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging,
-                           rebuilt_epoch, required_stamp)
+                           required_stamp)
 
 BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 

@@ -32,7 +32,9 @@ class ServerProcess final : public Server, private NetworkHandler {
       return absl::OkStatus();
     }
     if (!status.ok()) return status;
-    follower_.emplace(environment_, replica_);
+    follower_.emplace(environment_, replica_, [this] {
+      stop(shutdown_deadline_ ? absl::OkStatus() : absl::AbortedError("the store is old"));
+    });
     return environment_.network.listen(environment_.config.servers[environment_.id].address, *this);
   }
 
@@ -101,7 +103,7 @@ class ServerProcess final : public Server, private NetworkHandler {
 
   void stop(const absl::Status& cause) {
     if (std::exchange(is_stopped_, true)) return;
-    if (!cause.ok()) BATCHSTORE_PROBE("server.stopped_by_disk_failure");
+    if (!cause.ok() && !absl::IsAborted(cause)) BATCHSTORE_PROBE("server.stopped_by_disk_failure");
     open_timer_->cancel();
     shutdown_timer_->cancel();
     if (environment_.on_stopped) environment_.on_stopped(cause);

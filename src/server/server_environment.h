@@ -27,6 +27,7 @@ struct ServerEnvironment {
   FileSystem& files;
   std::function<void(const AuditEntry&)> on_token;  // Optional.
   // The server has stopped, after begin_shutdown (OK) or a disk failure. Destroy it, but not in this call.
+  // Aborted means that its store is old: move that aside, and start the server again.
   std::function<void(const absl::Status&)> on_stopped;
 };
 

@@ -5,7 +5,7 @@ import shutil
 import batchstore
 import numpy as np
 import pytest
-from support.cold_copy import restore_cold_copy, take_cold_copy
+from support.cold_copy import restore_cold_copy, restore_without_record, take_cold_copy
 
 ADDED_IDS = np.arange(100, 200)
 
@@ -15,6 +15,11 @@ def cluster(start_cluster):
     cluster = start_cluster(3)
     yield cluster
     shutil.rmtree(cluster.directory / "copy", ignore_errors=True)
+
+
+@pytest.fixture(params=[restore_cold_copy, restore_without_record])
+def restore_copy(request):
+    return request.param
 
 
 @pytest.fixture
@@ -32,10 +37,10 @@ def table(cluster, client):
     return table
 
 
-def test_handles_use_the_placement_of_the_current_history(cluster, client, table):
+def test_handles_use_the_placement_of_the_current_history(cluster, client, table, restore_copy):
     table.resize(200)
     reader, writer = client.open_table("items"), client.open_table("items")
-    restore_cold_copy(cluster)
+    restore_copy(cluster)
     cluster.run_command("expand", "--servers", 6)
     current = client.open_table("items")
     current.resize(200)
@@ -48,11 +53,11 @@ def test_handles_use_the_placement_of_the_current_history(cluster, client, table
     np.testing.assert_array_equal(current.get(ADDED_IDS)[:, 0], 2 * ADDED_IDS)
 
 
-def test_handles_adopt_a_lower_generation(cluster, client, table):
+def test_handles_adopt_a_lower_generation(cluster, client, table, restore_copy):
     for row_count in (150, 200):
         table.resize(row_count)
     refreshed, reader, writer = (client.open_table("items") for _ in range(3))
-    restore_cold_copy(cluster)
+    restore_copy(cluster)
     assert refreshed.refresh_info().rows == 100
     with pytest.raises(batchstore.InvalidArgumentError, match="out of range"):
         reader.get(150)
@@ -62,22 +67,22 @@ def test_handles_adopt_a_lower_generation(cluster, client, table):
     assert len(table) == 300
 
 
-def test_handles_of_discarded_tables_are_not_found(cluster, client, table):
+def test_handles_of_discarded_tables_are_not_found(cluster, client, table, restore_copy):
     adam_state = table.open_optimizer_state("adam")
     unused = client.create_table("unused", 100, 1)
-    restore_cold_copy(cluster)
+    restore_copy(cluster)
     table.open_optimizer_state("adagrad")
     for handle in (adam_state, unused):
         with pytest.raises(batchstore.NotFoundError):
             handle.get(0)
 
 
-def test_discarded_tables_that_had_the_same_id_are_not_found(cluster, client, table):
+def test_discarded_tables_that_had_the_same_id_are_not_found(cluster, client, table, restore_copy):
     handles = []
     for name in ("first", "second"):
         handles.append(client.create_table(name, 100, 1))
         handles[-1].put(0, [1])
-        restore_cold_copy(cluster)
+        restore_copy(cluster)
     for handle in handles:
         with pytest.raises(batchstore.NotFoundError):
             handle.get(0)
@@ -94,22 +99,25 @@ def test_a_name_that_was_absent_at_a_restart_can_return(cluster, client, table):
     assert follower.get(0) == 1
 
 
-def test_a_handle_works_again_after_a_start_on_empty_directories(cluster, table):
+def test_a_handle_works_again_after_a_start_on_empty_directories(cluster, table, restore_copy):
     cluster.run_command("down")
     shutil.rmtree(cluster.directory / "nodes")
+    shutil.rmtree(cluster.directory / "state")
     cluster.run_command("up")
     with pytest.raises(batchstore.NotFoundError):
         table.get(0)
-    restore_cold_copy(cluster)
+    restore_copy(cluster)
     assert table.get(0) == 1
 
 
-def test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded(cluster, client, tmp_path):
+def test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded(
+    cluster, client, tmp_path, restore_copy
+):
     ids = 2 * np.arange(60000)
     table = client.create_table("items", 2 * len(ids), 1)
     table.put(ids, np.ones((len(ids), 1)))
     table.export(tmp_path / "items.safetensors", written_only=True, progress=False)
-    interruptions = [take_cold_copy, restore_cold_copy]
+    interruptions = [take_cold_copy, restore_copy]
     row_counts = []
 
     def interrupt_import(row_count, _):

@@ -46,6 +46,7 @@ def cluster(start_cluster):
 def test_a_server_from_a_discarded_history_is_ignored_and_named(cluster, changes_catalog):
     drop_table(cluster) if changes_catalog else write_rows(cluster, 9)
     restore_directories(cluster, skipped_names={LATE_SERVER})
+    shutil.rmtree(cluster.directory / "state")
     cluster.run_command("start-node", *({node["name"] for node in cluster.list_nodes()} - {LATE_SERVER}))
     write_rows(cluster, 2)
     cluster.run_command("start-node", LATE_SERVER)
@@ -69,10 +70,11 @@ def test_a_server_from_a_discarded_history_is_ignored_and_named(cluster, changes
 def test_a_rebuild_does_not_follow_the_only_server_that_was_not_restored(cluster):
     drop_table(cluster)
     restore_directories(cluster, skipped_names={LATE_SERVER})
-    assert f"move aside the data directories of: etcd {LATE_SERVER}" in cluster.get_error("rebuild-metadata")
+    for command in ("rebuild-metadata", "adopt-copy"):
+        assert f"the data directories of: {LATE_SERVER}" in cluster.get_error(command)
     cluster.run_command("down")
     shutil.rmtree(cluster.directory / "nodes" / LATE_SERVER)
-    cluster.run_command("up")
+    cluster.run_command("adopt-copy")
     assert read_values(cluster) == {1}
 
 
@@ -81,10 +83,7 @@ def test_a_rebuild_does_not_replace_a_current_etcd_from_old_disks(cluster):
         client.create_table("users", ROW_COUNT, 1)
     restore_directories(cluster, skipped_names={"etcd-0"})
     assert "start these servers with their data: server-0" in cluster.get_error("rebuild-metadata")
-    cluster.run_command("down")
-    shutil.rmtree(cluster.directory / "nodes/etcd-0")
-    cluster.run_command("rebuild-metadata")
-    cluster.run_command("up")
+    cluster.run_command("adopt-copy")
     assert read_values(cluster) == {1}
 
 
@@ -92,24 +91,21 @@ def test_old_disks_stay_usable_after_a_start_with_the_current_etcd(cluster):
     write_rows(cluster, 2)
     drop_table(cluster)
     restore_directories(cluster, skipped_names={"etcd-0"})
-    error = cluster.run_command("up", "--timeout", 30, check=False).stderr
-    cluster.run_command("down")
-    copy_directory(cluster.directory / "copy/etcd-0", cluster.directory / "nodes/etcd-0")
-    cluster.run_command("up")
+    assert "lacks acknowledged changes" in cluster.get_error("up")
+    cluster.run_command("adopt-copy")
     assert read_values(cluster) == {1}
-    assert "is older than etcd's" in error
 
 
-def test_a_rebuild_does_not_follow_a_group_that_was_added_after_the_copy(cluster):
+def test_an_adoption_does_not_follow_a_group_that_was_added_after_the_copy(cluster):
     cluster.run_command("expand", "--servers", 14)
     with batchstore.connect(cluster.cluster_file) as client:
         client.create_table("users", ROW_COUNT, 1)
-    restore_directories(cluster)
-    assert "other tables than these servers: server-7 " in cluster.get_error("rebuild-metadata")
+    restore_directories(cluster, skipped_names={"etcd-0"})
+    assert "groups 0 and 1 have different tables" in cluster.get_error("adopt-copy")
     cluster.run_command("down")
     for index in range(7, 14):
         shutil.rmtree(cluster.directory / f"nodes/server-{index}")
-    cluster.run_command("up")
+    cluster.run_command("adopt-copy")
     assert read_values(cluster) == {1}
     cluster.run_command("expand", "--servers", 14)
 
@@ -132,7 +128,8 @@ def test_a_restored_metadata_backup_still_exposes_old_disks(cluster, tmp_path):
     cluster.run_command("start-node", "etcd-0")
     cluster.run_command("restore-metadata", tmp_path / "backup")
     restore_directories(cluster, skipped_names={"etcd-0"})
-    assert "is older than etcd's" in cluster.get_error("up")
+    shutil.rmtree(cluster.directory / "state")
+    assert "lacks acknowledged changes" in cluster.get_error("up")
 
 
 def test_a_metadata_command_outlasts_a_short_stall_of_etcd(cluster, tmp_path):

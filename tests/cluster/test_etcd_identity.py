@@ -6,11 +6,9 @@ import http.client
 import json
 import shutil
 import ssl
-from pathlib import Path
 
 import batchstore
 import tomllib
-from support.cold_copy import copy_directory
 from support.local_cluster import wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
 
@@ -34,37 +32,6 @@ def read_etcd_cluster_id(cluster, index):
         return None
     finally:
         connection.close()
-
-
-def test_a_member_that_missed_a_cold_copy_sets_its_data_aside(tmp_path):
-    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in choose_loopback_hosts(3)))
-    directories = {node["name"]: Path(node["data_dir"]) for node in cluster.list_nodes(role="etcd")}
-
-    def start_members(*names):
-        cluster.run_command("start-node", *names)
-        for name in names:
-            cluster.wait_for_state(name, "up")
-
-    try:
-        start_members(*directories)
-        cluster.run_command("down")
-        for name in ("etcd-0", "etcd-1"):
-            copy_directory(directories[name], tmp_path / name)
-        start_members("etcd-0", "etcd-1")
-        start_members("etcd-2")
-        assert not list(directories["etcd-2"].glob("member.obsolete-*"))
-        cluster.run_command("down")
-        for name in ("etcd-0", "etcd-1"):
-            shutil.rmtree(directories[name])
-            (tmp_path / name).rename(directories[name])
-        start_members("etcd-0", "etcd-1")
-        cluster.run_command("start-node", "etcd-2")
-        wait_until(
-            lambda: list(directories["etcd-2"].glob("member.obsolete-*/wal")), "the log is set aside", 30
-        )
-        cluster.wait_for_state("etcd-2", "up")
-    finally:
-        cluster.destroy()
 
 
 def test_a_member_that_missed_a_rebuild_rejoins_only_without_its_data(tmp_path):

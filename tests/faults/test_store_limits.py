@@ -13,10 +13,6 @@ SERVER_NAME = "server-0"
 ROWS = np.random.default_rng(1).random((1, 64), np.float32)
 
 
-class KnownLimitError(Exception):
-    pass
-
-
 def write_row_and_kill_server(cluster):
     """Returns the server's data directory."""
     with batchstore.connect(cluster.cluster_file, timeout=120) as client:
@@ -59,15 +55,25 @@ def test_damaged_last_batch_of_the_only_holder_is_detected(start_cluster):
     assert start_server_and_find_message(cluster, "the store is damaged")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownLimitError, reason="the disk equals one from before the write")
 def test_erased_log_tail_of_the_only_holder_is_detected(start_cluster):
     cluster = start_cluster(1)
     log_file = write_row_and_kill_server(cluster) / "log-0"
     content = log_file.read_bytes()
     start_offset, _ = find_batch_of_row(content)
     log_file.write_bytes(content[:start_offset].ljust(len(content), b"\0"))
-    if not start_server_and_find_message(cluster, "the store is damaged"):
-        raise KnownLimitError("the server dropped a synced batch without an error")
+    cluster.run_command("start-node", SERVER_NAME)
+    wait_until(
+        lambda: "lacks acknowledged changes" in cluster.run_command("status", check=False).stderr,
+        "the leader refuses the store",
+    )
+    with (
+        batchstore.connect(cluster.cluster_file, timeout=3) as client,
+        pytest.raises(batchstore.UnavailableError),
+    ):
+        client.open_table("items").get([0])
+    cluster.run_command("adopt-copy")
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        assert not client.open_table("items").get([0]).any()
 
 
 def test_server_starts_without_any_disk_space(start_cluster, tmp_path):

@@ -30,5 +30,13 @@ def restore_directories(cluster: Cluster, skipped_names: Collection[str] = ()) -
 
 
 def restore_cold_copy(cluster: Cluster) -> None:
+    """Follows the documented procedure."""
+    restore_directories(cluster, skipped_names={"etcd-0"})
+    cluster.run_command("adopt-copy")
+
+
+def restore_without_record(cluster: Cluster) -> None:
+    """Like a copy of the whole cluster directory, this leaves no node a record of the discarded history."""
     restore_directories(cluster)
+    shutil.rmtree(cluster.directory / "state")
     cluster.run_command("up")

@@ -70,38 +70,76 @@ absl::Status check_nodes(const ClusterStatus& status, const Backup& backup) {
   return absl::OkStatus();
 }
 
-// After `cluster down`, this lets one command repair a local cluster. A node that fails to start counts as
-// silent.
-void start_local_storage_nodes(ClusterSession& session, Duration timeout) {
-  std::vector<Node> nodes = list_deployed_nodes(session.get_config());
-  const bool is_local = is_local_cluster(session.get_config());
-  std::erase_if(nodes, [&](const Node& node) {
-    return node.role == NodeRole::kCoordinator || !(is_local || session.get_supervisor().has_started(node));
-  });
+bool is_local_node(ClusterSession& session, const Node& node) {
+  return is_local_cluster(session.get_config()) || session.get_supervisor().has_started(node);
+}
+
+// A node that fails to start counts as silent.
+void start_local_nodes(ClusterSession& session, std::vector<Node> nodes, Duration timeout) {
+  std::erase_if(nodes, [&](const Node& node) { return !is_local_node(session, node); });
   if (nodes.empty()) return;
   if (const absl::Status status = session.start_nodes(nodes, timeout); !status.ok()) {
     fmt::print(stderr, "warning: {}\n", std::string(status.message()));
   }
 }
 
-absl::StatusOr<ClusterMetadata> collect_metadata(ClusterSession& session, const ClusterMetadata& stored) {
+absl::StatusOr<MetadataReplies> collect_replies(ClusterSession& session) {
   for (const GroupStatus& group : session.query_status().groups) {
     if (group.leader)
       return make_failed_precondition("{} is leading; stop it and its standbys first",
                                       group.leader->get_name());
   }
-  std::vector<std::optional<MetadataReply>> replies;
+  MetadataReplies replies;
   for (NodeReply& reply :
        session.get_client().query_metadata(list_nodes(session.get_config(), NodeRole::kServer))) {
     MetadataReply* metadata = reply.ok() ? std::get_if<MetadataReply>(&*reply) : nullptr;
     replies.push_back(metadata == nullptr ? std::nullopt : std::optional(std::move(*metadata)));
   }
-  return compute_metadata(session.get_config(), session.get_parameters(), replies, stored);
+  return replies;
 }
 
 absl::Status open_running_store(BlockingStore& store, const ClusterConfig& config, Duration timeout) {
   BATCHSTORE_RETURN_IF_ERROR(store.open(config, ReadConsistency::kLinearizable));
   return wait_until(timeout, [&] { return store.read_key(kCatalogKey).status(); });
+}
+
+absl::StatusOr<Catalog> replace_metadata(ClusterSession& session, const std::optional<Adoption>& adoption,
+                                         Duration timeout) {
+  BlockingStore store;
+  BATCHSTORE_RETURN_IF_ERROR(open_running_store(store, session.get_config(), timeout));
+  // The revisions are read before the servers are asked, so a coordinator that starts to lead meanwhile fails
+  // a swap.
+  std::vector<std::string> keys = {kCatalogKey};
+  for (GroupId group = 0; group < session.get_config().group_count; ++group)
+    keys.push_back(get_view_key(group));
+  std::vector<MetadataEntry> entries;
+  for (const std::string& key : keys) {
+    BATCHSTORE_ASSIGN_OR_RETURN(entries.emplace_back(), store.read_key(key));
+  }
+  // A malformed value counts as missing, since the rebuild is its repair.
+  const absl::StatusOr<StoredCatalog> catalog = store.read_partial_catalog();
+  if (!catalog.ok() && !absl::IsDataLoss(catalog.status())) return catalog.status();
+  ClusterMetadata stored{.catalog = catalog.value_or(StoredCatalog{}).value.catalog};
+  for (GroupId group = 0; group < session.get_config().group_count; ++group) {
+    GroupView& view = stored.views.emplace_back(
+        decode_metadata<GroupView>(entries[group + 1]).value_or(StoredValue<GroupView>{}).value);
+    BATCHSTORE_RETURN_IF_ERROR(apply_stable_index(store.read_key(get_stable_index_key(group)), view));
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const MetadataReplies replies, collect_replies(session));
+  const ClusterConfig& config = session.get_config();
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const ClusterMetadata metadata,
+      adoption ? compute_adopted_metadata(config, session.get_parameters(), replies, stored, *adoption)
+               : compute_metadata(config, session.get_parameters(), replies, stored));
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index != 0 && !adoption && metadata.views[index - 1].members.empty()) continue;
+    const Buffer value = index == 0 ? encode_metadata(CatalogHead{metadata.catalog})
+                                    : encode_metadata(metadata.views[index - 1]);
+    BATCHSTORE_RETURN_IF_ERROR(
+        add_error_context("cannot write the key " + keys[index] + "; repeat the command",
+                          store.compare_and_swap(keys[index], entries[index].revision, value)));
+  }
+  return metadata.catalog;
 }
 
 }  // namespace
@@ -137,37 +175,45 @@ absl::Status restore_metadata(ClusterSession& session, const std::filesystem::pa
 }
 
 absl::StatusOr<Catalog> rebuild_metadata(ClusterSession& session, Duration timeout) {
-  start_local_storage_nodes(session, timeout);
-  BlockingStore store;
-  BATCHSTORE_RETURN_IF_ERROR(open_running_store(store, session.get_config(), timeout));
-  // The revisions are read before the servers are asked, so a coordinator that starts to lead meanwhile fails
-  // a swap.
-  std::vector<std::string> keys = {kCatalogKey};
-  for (GroupId group = 0; group < session.get_config().group_count; ++group)
-    keys.push_back(get_view_key(group));
-  std::vector<MetadataEntry> entries;
-  for (const std::string& key : keys) {
-    BATCHSTORE_ASSIGN_OR_RETURN(entries.emplace_back(), store.read_key(key));
-  }
-  // A malformed value counts as missing, since the rebuild is its repair.
-  const absl::StatusOr<StoredCatalog> catalog = store.read_partial_catalog();
-  if (!catalog.ok() && !absl::IsDataLoss(catalog.status())) return catalog.status();
-  ClusterMetadata stored{.catalog = catalog.value_or(StoredCatalog{}).value.catalog};
-  for (GroupId group = 0; group < session.get_config().group_count; ++group) {
-    GroupView& view = stored.views.emplace_back(
-        decode_metadata<GroupView>(entries[group + 1]).value_or(StoredValue<GroupView>{}).value);
-    BATCHSTORE_RETURN_IF_ERROR(apply_stable_index(store.read_key(get_stable_index_key(group)), view));
-  }
-  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterMetadata metadata, collect_metadata(session, stored));
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (index != 0 && metadata.views[index - 1].members.empty()) continue;
-    const Buffer value = index == 0 ? encode_metadata(CatalogHead{metadata.catalog})
-                                    : encode_metadata(metadata.views[index - 1]);
-    BATCHSTORE_RETURN_IF_ERROR(
-        add_error_context("cannot write the key " + keys[index] + "; repeat the command",
-                          store.compare_and_swap(keys[index], entries[index].revision, value)));
-  }
-  return metadata.catalog;
+  start_local_nodes(session, split_off_coordinators(list_deployed_nodes(session.get_config()))[1], timeout);
+  return replace_metadata(session, std::nullopt, timeout);
+}
+
+absl::StatusOr<Catalog> adopt_copy(ClusterSession& session, RemoteHosts& hosts, bool merges_catalogs,
+                                   Duration timeout) {
+  const auto select_nodes = [&](std::vector<Node> nodes, bool is_local) {
+    std::erase_if(nodes, [&](const Node& node) { return is_local_node(session, node) != is_local; });
+    return nodes;
+  };
+  const auto [coordinators, other_nodes] = split_off_coordinators(list_deployed_nodes(session.get_config()));
+  BATCHSTORE_RETURN_IF_ERROR(session.stop_nodes(select_nodes(coordinators, /*is_local=*/true)));
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("stop", select_nodes(coordinators, /*is_local=*/false)));
+  start_local_nodes(session, other_nodes, timeout);
+  const std::vector<Node> remote_nodes = select_nodes(other_nodes, /*is_local=*/false);
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("start", remote_nodes));
+  // A server that stays silent is evicted, or named in the error.
+  session
+      .wait_for_status(timeout,
+                       [&](const ClusterStatus& status) {
+                         const auto is_running = [&](const Node& node) {
+                           return node.role != NodeRole::kServer || status.get_node(node).is_running();
+                         };
+                         return std::ranges::all_of(hosts.select_reachable_nodes(remote_nodes), is_running)
+                                    ? absl::OkStatus()
+                                    : absl::UnavailableError("a server is starting");
+                       })
+      .IgnoreError();
+
+  // A coordinator may have the only record of the last history id, and refuses a lower one.
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  const Adoption adoption{static_cast<uint64_t>(time / std::chrono::microseconds(1)), merges_catalogs};
+  absl::StatusOr<Catalog> catalog = replace_metadata(session, adoption, timeout);
+  if (!catalog.ok()) return add_error_context("the coordinators stay stopped", catalog.status());
+  start_local_nodes(session, coordinators, timeout);
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("start", select_nodes(coordinators, /*is_local=*/false)));
+  BATCHSTORE_RETURN_IF_ERROR(add_error_context("the copy is adopted, but the cluster does not serve yet",
+                                               session.wait_for_status(timeout, check_cluster_serving)));
+  return catalog;
 }
 
 }  // namespace batchstore

@@ -9,7 +9,6 @@
 
 #include "cluster/node.h"
 #include "cluster/process.h"
-#include "cluster/startup/etcd_history.h"
 #include "cluster/startup/etcd_rendezvous.h"
 #include "cluster/startup/listen_address.h"
 #include "common/errors.h"
@@ -95,16 +94,6 @@ bool has_data(const NodeConfig& member) {
   return std::filesystem::exists(member.data_directory / "member" / "wal", error) || error;
 }
 
-EtcdHistory wait_for_undisputed_history(const ClusterConfig& config, const NodeConfig& member) {
-  for (bool has_logged = false;; std::this_thread::sleep_for(kJoinRetryInterval)) {
-    const EtcdHistory history = check_etcd_history(config, member);
-    if (history != EtcdHistory::kDisputed) return history;
-    if (!std::exchange(has_logged, true))
-      fmt::print(stderr, "{} has another history than a running member, and waits for a majority\n",
-                 member.name);
-  }
-}
-
 // A member that moves back to a repaired machine finds the data of an identity that etcd has removed.
 bool has_removed_identity(const ClusterConfig& config, const NodeConfig& member) {
   return config.address_revision != 0 && is_etcd_member_unregistered(config.etcd, member);
@@ -116,8 +105,7 @@ absl::Status rename_obsolete_data(const ClusterConfig& config, const NodeConfig&
   const std::string target = fmt::format("{}.obsolete-{}", source, std::time(nullptr));
   if (std::rename(source.c_str(), target.c_str()) != 0)
     return absl::ErrnoToStatus(errno, "cannot rename " + source);
-  fmt::print(stderr, "{} has moved or missed a restore since it wrote its data, which is now in {}\n",
-             member.name, target);
+  fmt::print(stderr, "{} has moved since it wrote its data, which is now in {}\n", member.name, target);
   return absl::OkStatus();
 }
 
@@ -167,21 +155,14 @@ absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& 
   remove_etcd_variables();
   BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, member, ""));
   if (config.etcd.members.size() == 1) return execute_command(command);
-  if (has_data(member)) {
-    const EtcdHistory history = wait_for_undisputed_history(config, member);
-    if (history == EtcdHistory::kDiscarded || has_removed_identity(config, member)) {
-      BATCHSTORE_RETURN_IF_ERROR(rename_obsolete_data(config, member));
-    } else if (history == EtcdHistory::kCurrent && renew_history_marker(config, member).ok()) {
-      if (config.address_revision == 0) return execute_command(command);
-    }
-  }
+  if (has_data(member) && has_removed_identity(config, member))
+    BATCHSTORE_RETURN_IF_ERROR(rename_obsolete_data(config, member));
   if (!has_data(member) && !is_new_loopback_cluster(config.etcd)) {
     BATCHSTORE_ASSIGN_OR_RETURN(const EtcdStart start, wait_for_start_mode(config, member));
     BATCHSTORE_ASSIGN_OR_RETURN(command, make_etcd_command(config, member, start.token_suffix));
     if (start.mode == EtcdStartMode::kExistingCluster)
       command.emplace_back("--initial-cluster-state=existing");
   }
-  BATCHSTORE_RETURN_IF_ERROR(start_history_monitor(config, member));
   return execute_command(command);
 }
 

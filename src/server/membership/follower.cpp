@@ -41,7 +41,8 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
       return dispatch_message<MetadataRequest>(frame, [&](const MetadataRequest&) {
         context_.send(connection,
                       MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog(),
-                                    context_.state.get_complete_index()});
+                                    context_.state.get_complete_index(), context_.state.get_stable_index(),
+                                    context_.state.get_log_stamp()});
       });
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {
@@ -131,12 +132,13 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     monitor_.send_probe_reply(connection);
     return true;
   }
+  if (have_diverged(fence.view.get_lineage(), state.get_view().get_lineage())) return false;
+  if (refuse_for_old_store(connection, fence)) return true;
   // A server that was out may have deleted a table in a discarded history. No catch-up restores a snapshot.
   if (!is_descendant(fence.catalog, state.get_tables().get_catalog())) {
     monitor_.refuse_catalog(fence.view.term);
     return false;
   }
-  if (have_diverged(fence.view.get_lineage(), state.get_view().get_lineage())) return false;
   const Position position = *state.find_own_position(fence.view);
   const Member& member = fence.view.members[position];
   const bool begins_session = fence.new_sessions.contains(position);
@@ -175,6 +177,37 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   }
   // A dropped source of a restore would otherwise keep its space, which the server may need for its return.
   if (member.state == MemberState::kOut && state.keeps_dropped_snapshot()) leave_group(fence.catalog);
+  return true;
+}
+
+bool Follower::refuse_for_old_store(ConnectionId connection, const Fence& fence) {
+  const ReplicaState& state = context_.state;
+  const GroupView& view = fence.view;
+  const Position position = *state.find_own_position(view);
+  const Member& member = view.members[position];
+  const bool is_rebuilt = member.state == MemberState::kCatchingUp;
+  // The adoption has not checked the store of a server that it left out.
+  const bool has_missed_adoption = view.history_id != state.get_view().history_id &&
+                                   state.get_complete_index() != 0 &&
+                                   member.joined_epoch > context_.get_epoch();
+  const bool is_old =
+      has_missed_adoption || (!session_.has_checked_disk() &&
+                              is_old_store(member, state.get_complete_index(), state.get_log_stamp()));
+  if (is_old && std::exchange(refused_history_id_, view.history_id) != view.history_id)
+    spdlog::warn("epoch {}: the store lacks changes that this server has made durable", view.epoch);
+  if (refused_history_id_ != view.history_id) return false;
+  if (is_rebuilt) {
+    BATCHSTORE_PROBE("server.old_store_moved_aside");
+    on_old_store_();
+    return true;
+  }
+  BATCHSTORE_PROBE("server.old_store_refused_fence");
+  refused_connection_ = connection;
+  if (!fence.new_sessions.contains(position)) return true;
+  FenceReply report = make_report(/*includes_deltas=*/false);
+  report.epoch = view.epoch;
+  report.has_old_store = true;
+  context_.send(connection, report);
   return true;
 }
 
@@ -237,6 +270,8 @@ void Follower::handle_term_probe(ConnectionId connection, const TermProbe& probe
 
 void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
   if (connection != session_.get_leader_connection() || heartbeat.epoch != context_.get_epoch()) {
+    // A successor would be refused too.
+    if (connection == refused_connection_) monitor_.record_leader_message(connection, heartbeat.stamp);
     return monitor_.send_probe_reply(connection, heartbeat.stamp.send_time);
   }
   if (!session_.accept_heartbeat(heartbeat.number)) return;
@@ -269,6 +304,7 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
                    .lacks_symbols = replica_.lacks_durable_table() || catch_up_.has_unfinished_repairs() ||
                                     snapshots_.lacks_restore_source(),
                    .durable_index = session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
+                   .durable_stamp = session_.has_checked_disk() ? replica_.get_durable_stamp() : LogStamp{},
                    .caught_up_epoch = catch_up_.get_durable_epoch(),
                    .disk_state = replica_.get_disk_state()},
       .health = {.is_stopping = monitor_.is_stopping(),

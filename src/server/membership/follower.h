@@ -15,8 +15,10 @@ namespace batchstore {
 
 class Follower {
  public:
-  Follower(const ServerEnvironment& environment, Replica& replica)
+  // `on_old_store` runs when the leader would rebuild a store that must be moved aside first.
+  Follower(const ServerEnvironment& environment, Replica& replica, Callback on_old_store)
       : replica_(replica),
+        on_old_store_(std::move(on_old_store)),
         gate_(environment, status_),
         peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
                                         environment.network)),
@@ -36,6 +38,8 @@ class Follower {
   bool is_valid_fence(const Fence& fence) const;
   // Returns false if the Fence is not for this server.
   bool handle_fence(ConnectionId connection, const Fence& fence);
+  // Returns whether the store is old, and so must stay unchanged.
+  bool refuse_for_old_store(ConnectionId connection, const Fence& fence);
   void handle_catalog_notice(const CatalogNotice& notice);
   // Stops serving, and abandons the unfinished restores.
   void leave_group(const Catalog& catalog);
@@ -48,6 +52,10 @@ class Follower {
   void check_invariants() const;
 
   Replica& replica_;
+  Callback on_old_store_;
+  // Set once a view of that history has shown that the store is old. Later ones may no longer show it.
+  std::optional<uint64_t> refused_history_id_;
+  ConnectionId refused_connection_ = 0;  // Of the last such view.
   ServerStatus status_;
   FollowerState session_;
   RoundGate gate_;
@@ -73,7 +81,7 @@ class Follower {
   DigestComparison comparison_{context_, replica_, links_};
   CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_, *peer_reader_};
   PeerProber prober_{context_};
-  LeaderMonitor monitor_{context_.environment, replica_};
+  LeaderMonitor monitor_{context_.environment, replica_, session_};
 };
 
 }  // namespace batchstore

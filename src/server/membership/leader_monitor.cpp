@@ -29,20 +29,23 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
   const bool has_refused_catalog = refused_term_ == leader_stamp_.term;
   const bool is_disk_stalled = replica_.get_sync_delay() > environment_.config.timing.lag_timeout;
   send_message(environment_.network, connection,
-               LeaderProbeReply{.server = environment_.id,
-                                .request_time = request_time,
-                                .epoch = state.get_view().epoch,
-                                .term = state.get_view().term,
-                                .is_ready = !is_stopping_ && !is_disk_stalled && !has_refused_catalog,
-                                .leader_silence = environment_.runtime.get_time() - leader_time_,
-                                .leader_stamp = leader_stamp_,
-                                .has_leader_closed = has_leader_closed_,
-                                .disk_state = replica_.get_disk_state(),
-                                .catalog_version = state.get_tables().get_catalog().get_version(),
-                                .lineage = is_first_reply ? state.get_view().get_lineage() : Lineage{},
-                                .complete_index = state.get_complete_index(),
-                                .keeps_dropped_snapshot = state.keeps_dropped_snapshot(),
-                                .has_refused_catalog = has_refused_catalog});
+               LeaderProbeReply{
+                   .server = environment_.id,
+                   .request_time = request_time,
+                   .epoch = state.get_view().epoch,
+                   .term = state.get_view().term,
+                   .is_ready = !is_stopping_ && !is_disk_stalled && !has_refused_catalog,
+                   .leader_silence = environment_.runtime.get_time() - leader_time_,
+                   .leader_stamp = leader_stamp_,
+                   .has_leader_closed = has_leader_closed_,
+                   .disk_state = replica_.get_disk_state(),
+                   .catalog_version = state.get_tables().get_catalog().get_version(),
+                   .lineage = is_first_reply ? state.get_view().get_lineage() : Lineage{},
+                   .history_id = state.get_view().history_id,
+                   .log_stamp = state.get_log_stamp(),
+                   .durable_stamp = session_.has_checked_disk() ? replica_.get_durable_stamp() : LogStamp{},
+                   .keeps_dropped_snapshot = state.keeps_dropped_snapshot(),
+                   .has_refused_catalog = has_refused_catalog});
 }
 
 void LeaderMonitor::refuse_catalog(Epoch term) {

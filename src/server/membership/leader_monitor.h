@@ -4,14 +4,18 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/leader_messages.h"
+#include "server/membership/follower_state.h"
 #include "server/state/replica.h"
 
 namespace batchstore {
 
 class LeaderMonitor {
  public:
-  LeaderMonitor(const ServerEnvironment& environment, const Replica& replica)
-      : environment_(environment), replica_(replica), leader_time_(environment.runtime.get_time()) {}
+  LeaderMonitor(const ServerEnvironment& environment, const Replica& replica, const FollowerState& session)
+      : environment_(environment),
+        replica_(replica),
+        session_(session),
+        leader_time_(environment.runtime.get_time()) {}
 
   void record_leader_message(ConnectionId connection, const LeaderStamp& stamp);
   void handle_probe(ConnectionId connection, const LeaderProbe& probe);
@@ -27,6 +31,7 @@ class LeaderMonitor {
  private:
   const ServerEnvironment& environment_;
   const Replica& replica_;
+  const FollowerState& session_;
   // Of the last message from a leader that is not isolated.
   Duration leader_time_;
   ConnectionId leader_connection_ = 0;

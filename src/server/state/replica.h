@@ -64,7 +64,10 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
-  LogStamp get_durable_stamp() const { return durable_stamp_; }
+  // Returns the stamp as of the last sync, or 0 unless the server has completed its catch-up.
+  LogStamp get_durable_stamp() const {
+    return state_->get_member().state == MemberState::kInSync ? durable_stamp_ : LogStamp{};
+  }
   // Returns the age of the oldest unfinished sync, or by how much another disk operation is overdue.
   Duration get_sync_delay() const;
   // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.

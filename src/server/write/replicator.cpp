@@ -30,7 +30,8 @@ Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks
         first_unsent_sequence_ = 0;
         send_messages();
       })),
-      resume_times_(context.environment.layout->get_parameters().position_count, Duration::min()),
+      holder_stamps_(context.environment.layout->get_parameters().position_count),
+      resume_times_(holder_stamps_.size(), Duration::min()),
       unanswered_datagram_counts_(resume_times_.size()),
       reachable_epochs_(resume_times_.size()) {}
 
@@ -114,7 +115,10 @@ void Replicator::send_messages() {
   }
   if (unsent_request_.units.empty()) return;
   unsent_request_.epoch = context_.get_epoch();
+  for (const Position holder : std::exchange(unsent_stamps_, {}))
+    unsent_request_.stamps.push_back(holder_stamps_[holder]);
   context_.send(context_.session.get_leader_connection(), unsent_request_);
+  unsent_request_.stamps.clear();
   unsent_request_.units.clear();
 }
 
@@ -185,6 +189,11 @@ void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply
   // A holder discards its pending deltas when it rejoins.
   const bool is_copy =
       reply.is_durable && reply.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
+  if (is_copy) {
+    HolderStamp& last = holder_stamps_[holder];
+    last = {std::max(last.stamp, reply.durable_stamp), context_.state.get_view().members[holder].server};
+    unsent_stamps_.insert(holder);
+  }
   for (const uint64_t sequence : reply.sequences) {
     const auto entry = units_.find(sequence);
     if (entry == units_.end()) continue;
@@ -280,6 +289,7 @@ void Replicator::start_epoch(bool is_continuous) {
     if (std::exchange(reachable_epochs_[position], epoch) != epoch) returned.insert(position);
   }
   unsent_request_.units.clear();
+  for (const Position position : returned) holder_stamps_[position] = {};
   if (is_continuous) {  // Then the replies to all earlier commits have preceded the view.
     abort_units([&](const Unit& unit) { return is_row_dropped(unit.row); }, Outcome::kDiscarded);
     for (auto& [sequence, unit] : units_) remove_dropped_state(unit);
@@ -295,6 +305,7 @@ void Replicator::start_epoch(bool is_continuous) {
     unit.is_requested = false;
     unit.commit.synced_holders -= returned;
     unit.recipients -= returned;
+    unsent_stamps_ |= unit.commit.synced_holders;
     schedule_resend();
   }
 }

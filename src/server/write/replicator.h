@@ -109,6 +109,8 @@ class Replicator {
       failed_holders_;  // Not readable, and awaited for the eviction timeout. As of the last LogUpdate.
   WritePacer pacer_;
   CommitRequest unsent_request_;
+  std::vector<HolderStamp> holder_stamps_;  // By position, from the last reply.
+  PositionSet unsent_stamps_;
   std::vector<Duration> resume_times_;               // By position: the holder gets nothing until then.
   std::vector<uint8_t> unanswered_datagram_counts_;  // By position, since it last answered one.
   std::vector<Epoch> reachable_epochs_;              // By position, in the previous view.

@@ -94,7 +94,13 @@ absl::Status ServerNode::start_program(Process& process) {
   const auto exit_process = [this, &process](const absl::Status& cause) {
     spdlog::info("stopped: {}", cause.ToString());
     check_stop_cause(cause);
-    process.get_runtime().schedule_after({}, [this] { crash(); });
+    process.get_runtime().schedule_after({}, [this, has_old_store = absl::IsAborted(cause)] {
+      crash();
+      if (!has_old_store) return;
+      old_stores_.push_back(disk_.take_snapshot());
+      disk_.wipe();
+      start();
+    });
   };
   auto server = Server::start({get_config(), context.layout, id_, process.get_runtime(),
                                process.get_network(), *files_, check_token, exit_process});
@@ -110,6 +116,17 @@ void ServerNode::destroy_program() {
   files_.reset();
 }
 
+void CoordinatorNode::lose_power() {
+  const bool is_running = coordinator_ != nullptr;
+  Node::lose_power();
+  if (is_running) log_stamps_ = initial_log_stamps_;
+}
+
+void CoordinatorNode::erase_log_stamps() {
+  crash();
+  log_stamps_.clear();
+}
+
 void CoordinatorNode::begin_shutdown() {
   if (!coordinator_) return;
   get_process()->get_runtime().schedule_after({}, [this] {
@@ -119,8 +136,11 @@ void CoordinatorNode::begin_shutdown() {
 }
 
 absl::Status CoordinatorNode::start_program(Process& process) {
-  auto coordinator = Coordinator::start({get_config(), get_context().layout, index_, process.get_runtime(),
-                                         process.get_network(), process.get_metadata()});
+  log_stamps_.resize(std::max(log_stamps_.size(), LogStampTable::count_words(get_config().servers.size())));
+  initial_log_stamps_ = log_stamps_;
+  auto coordinator =
+      Coordinator::start({get_config(), get_context().layout, index_, process.get_runtime(),
+                          process.get_network(), process.get_metadata(), LogStampTable(log_stamps_)});
   if (!coordinator.ok()) return coordinator.status();
   coordinator_ = *std::move(coordinator);
   return absl::OkStatus();

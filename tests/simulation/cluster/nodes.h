@@ -74,6 +74,8 @@ class ServerNode final : public Node {
   void crash_during_recovery(uint64_t operation_count);
 
   SimulatedDisk& get_disk() { return disk_; }
+  // The disks that the server has moved aside, oldest first.
+  const std::vector<DiskSnapshot>& get_old_stores() const { return old_stores_; }
   // A server that is not running has the default status.
   ServerStatus get_status() const { return server_ ? server_->get_status() : ServerStatus{}; }
 
@@ -84,6 +86,7 @@ class ServerNode final : public Node {
 
   ServerId id_;
   SimulatedDisk disk_;
+  std::vector<DiskSnapshot> old_stores_;
   std::optional<uint64_t> operation_limit_;
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<Server> server_;
@@ -95,7 +98,11 @@ class CoordinatorNode final : public Node {
       : Node(context, context.config.coordinators[index].name, Role::kNode), index_(index) {}
   ~CoordinatorNode() override { crash(); }
 
+  // A running coordinator loses all log stamps that it has recorded since its start.
+  void lose_power() override;
   void begin_shutdown() override;
+  // Crashes the coordinator, as a replacement of its host does.
+  void erase_log_stamps();
 
   CoordinatorStatus get_status() const {
     return coordinator_ ? coordinator_->get_status() : CoordinatorStatus{};
@@ -106,6 +113,8 @@ class CoordinatorNode final : public Node {
   void destroy_program() override { coordinator_.reset(); }
 
   uint32_t index_;
+  std::vector<uint64_t> log_stamps_;
+  std::vector<uint64_t> initial_log_stamps_;
   std::unique_ptr<Coordinator> coordinator_;
 };
 

@@ -25,7 +25,7 @@ class DiscardedCatalog : public SnapshotScenario, public testing::WithParamInter
     drop_table(snapshot);
     run_for(5s);
     std::ranges::for_each(cluster_->servers, &Node::crash);
-    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->coordinators, &CoordinatorNode::erase_log_stamps);
     run_for(1s);
     cluster_->world.metadata.entries = entries;
     for (ServerId id = 1; id < disks.size(); ++id) {

@@ -15,9 +15,10 @@ class Discovery : public CatalogScenario {
     table_copies_ = cluster_->tables;
   }
 
+  // No node keeps a record of the discarded history, so only the clients can notice.
   void restore_cluster() {
     std::ranges::for_each(cluster_->servers, &Node::crash);
-    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->coordinators, &CoordinatorNode::erase_log_stamps);
     run_for(1s);
     for (size_t id = 0; id < disk_copies_.size(); ++id)
       cluster_->servers[id].get_disk().restore_snapshot(disk_copies_[id]);

@@ -1,7 +1,8 @@
-// Copies are put back on more than f servers.
+// Copies are put back on more than f servers, and the coordinators have lost their log stamps.
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/catalog_scenario.h"
+#include "simulation/scenarios/cold_copy.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -14,28 +15,22 @@ class DivergedHistory : public CatalogScenario {
     run_for(5s);
   }
 
-  std::vector<DiskSnapshot> copy_disks() {
-    std::vector<DiskSnapshot> disks;
-    for (ServerNode& server : cluster_->servers) disks.push_back(server.get_disk().take_snapshot());
-    return disks;
-  }
-
   // Leaves all nodes stopped.
   void restore_disks(const std::vector<DiskSnapshot>& disks) {
     std::ranges::for_each(cluster_->servers, &Node::crash);
-    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->coordinators, &CoordinatorNode::erase_log_stamps);
     run_for(1s);
     for (size_t id = 0; id < disks.size(); ++id) cluster_->servers[id].get_disk().restore_snapshot(disks[id]);
   }
 };
 
 TEST_F(DivergedHistory, OldCopiesOfAllDisksServeNothingUntilTheCurrentOnesReturn) {
-  const std::vector<DiskSnapshot> old_disks = copy_disks();
+  const std::vector<DiskSnapshot> old_disks = copy_disks(*cluster_);
   const Epoch epoch = cluster_->get_view(0).epoch;
   write_row(WriteKind::kPut, kRow);
   run_for(2s);
   ASSERT_EQ(cluster_->get_view(0).epoch, epoch);
-  const std::vector<DiskSnapshot> current_disks = copy_disks();
+  const std::vector<DiskSnapshot> current_disks = copy_disks(*cluster_);
   restore_disks(old_disks);
   for (int restart = 0; restart < 2; ++restart) {
     restart_cluster_after_power_loss();
@@ -47,7 +42,7 @@ TEST_F(DivergedHistory, OldCopiesOfAllDisksServeNothingUntilTheCurrentOnesReturn
 }
 
 TEST_F(DivergedHistory, AServerWithAHigherEpochFromADiscardedHistoryDeposesNoLeader) {
-  std::vector<DiskSnapshot> disks = copy_disks();
+  std::vector<DiskSnapshot> disks = copy_disks(*cluster_);
   const auto entries = cluster_->world.metadata.entries;
   for (int index = 0; index < 20; ++index) ASSERT_TRUE(create_table(std::to_string(index)).ok());
   disks.pop_back();
@@ -72,7 +67,7 @@ TEST_F(DivergedHistory, AServerWithAHigherEpochFromADiscardedHistoryDeposesNoLea
 }
 
 TEST_F(DivergedHistory, ManyRestartsConfuseNoDiscardedDiskWithAnOldOne) {
-  std::vector<DiskSnapshot> disks = copy_disks();
+  std::vector<DiskSnapshot> disks = copy_disks(*cluster_);
   const auto entries = cluster_->world.metadata.entries;
   restart_cluster_after_power_loss();
   run_for(3s);
@@ -96,7 +91,7 @@ TEST_F(DivergedHistory, ManyRestartsConfuseNoDiscardedDiskWithAnOldOne) {
 
 // An etcd member that was not restored with the others serves the discarded content.
 TEST_F(DivergedHistory, NoCoordinatorAdoptsTheMetadataOfADiscardedHistory) {
-  const std::vector<DiskSnapshot> disks = copy_disks();
+  const std::vector<DiskSnapshot> disks = copy_disks(*cluster_);
   auto& entries = cluster_->world.metadata.entries;
   const auto copied_entries = entries;
   restart_cluster_after_power_loss();
@@ -113,36 +108,6 @@ TEST_F(DivergedHistory, NoCoordinatorAdoptsTheMetadataOfADiscardedHistory) {
   run_for(20s);
   EXPECT_EQ(cluster_->get_view(0).epoch, discarded_epoch);
   entries = current_entries;
-  EXPECT_EQ(read_row(kRow).put, 2);
-}
-
-using RunningSpare = CatalogScenario;
-
-TEST_F(RunningSpare, DoesNotLetANewerEtcdTakeOverAColdCopy) {
-  start_cluster({.spares_per_group = 1});
-  write_row(WriteKind::kPut, kRow);
-  run_for(5s);
-  const auto members = std::ranges::subrange(cluster_->servers.begin(), cluster_->servers.end() - 1);
-  const auto exchange_disks = [&](std::vector<DiskSnapshot>& disks) {
-    std::ranges::for_each(cluster_->coordinators, &Node::crash);
-    for (size_t id = 0; id < members.size(); ++id) {
-      cluster_->servers[id].crash();
-      SimulatedDisk& disk = cluster_->servers[id].get_disk();
-      disk.restore_snapshot(std::exchange(disks[id], disk.take_snapshot()));
-      cluster_->servers[id].start();
-    }
-    std::ranges::for_each(cluster_->coordinators, &Node::start);
-  };
-  std::vector<DiskSnapshot> disks;
-  for (ServerNode& server : members) disks.push_back(server.get_disk().take_snapshot());
-  ASSERT_TRUE(create_table("later").ok());
-  write_row(WriteKind::kPut, kRow);
-  run_for(5s);
-  const Epoch epoch = cluster_->get_view(0).epoch;
-  exchange_disks(disks);
-  run_for(10s);
-  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
-  exchange_disks(disks);
   EXPECT_EQ(read_row(kRow).put, 2);
 }
 

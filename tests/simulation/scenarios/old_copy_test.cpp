@@ -102,7 +102,7 @@ TEST_F(OldCopy, IsNotValidatedBySpares) {
   write_row(WriteKind::kPut, row_);
   run_for(5s);
 
-  // Spares replace two of the four servers with the stable index, in epochs that are never resolved.
+  // Spares could replace two of the four servers with the stable index, in epochs that are never resolved.
   cluster_->set_frame_hook(nullptr);
   for (const size_t index : {0, 1}) get_holder(index).crash();
   run_for(1s);
@@ -113,7 +113,7 @@ TEST_F(OldCopy, IsNotValidatedBySpares) {
   get_primary().get_disk().restore_snapshot(old_copy);
   get_primary().start();
   run_for(10s);
-  ASSERT_NE(cluster_->get_view(0).members[holders_[1]].server, holders_[1]);
+  EXPECT_EQ(wait_for_call(start_read({row_}, 0, /*timeout=*/2s)), ErrorCode::kUnavailable);
   get_holder(2).start();
   run_for(5s);
   EXPECT_EQ(read_row(row_).put, 1);

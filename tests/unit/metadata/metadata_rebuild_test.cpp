@@ -56,5 +56,44 @@ TEST_F(MetadataRebuild, EvictsUpToFSilentOrEmptyServers) {
   EXPECT_THAT(compute_result().status().ToString(), testing::HasSubstr("none of its servers"));
 }
 
+TEST_F(MetadataRebuild, IgnoresTheCatalogOfAServerThatGetsNoViews) {
+  replies[0]->catalog = {.generation = 3, .next_table_id = 3};
+  EXPECT_EQ(compute_result().value().catalog.tables, replies[1]->catalog.tables);
+}
+
+TEST_F(MetadataRebuild, NamesTheSmallerOfTwoDivergedSides) {
+  replies[6]->view.branches = {{.first_epoch = 5, .id = 1}};
+  ++replies[6]->view.epoch;
+  EXPECT_THAT(compute_result().status().ToString(), testing::HasSubstr("the history of s6 has diverged"));
+}
+
+TEST_F(MetadataRebuild, GoesBackInTimeOnlyInAnAdoption) {
+  const LayoutParameters parameters = make_layout("simplex7", 0).value()->get_parameters();
+  for (std::optional<MetadataReply>& reply : replies) {
+    reply->complete_index = make_stamp(5, 1);
+    reply->log_stamp = make_stamp(5, 1);
+  }
+  ClusterMetadata stored{{replies[0]->view}, {.generation = 9000, .next_table_id = 8000}};
+  stored.views[0].epoch = 7000;
+  for (Member& member : stored.views[0].members) member.required_stamp = make_stamp(5, 2);
+  EXPECT_THAT(compute_metadata(config, parameters, replies, stored).status().ToString(),
+              testing::HasSubstr("adopt-copy"));
+
+  const ClusterMetadata adopted = compute_adopted_metadata(config, parameters, replies, stored, {}).value();
+  EXPECT_GT(adopted.views[0].history_id, 0);
+  EXPECT_GT(adopted.views[0].epoch, 7000);
+  EXPECT_GT(adopted.catalog.generation, 9000);
+  EXPECT_GE(adopted.catalog.next_table_id, 8000);
+  EXPECT_THAT(compute_metadata(config, parameters, replies, adopted).status().ToString(),
+              testing::HasSubstr("an earlier history than etcd"));
+  const GroupView again = compute_adopted_metadata(config, parameters, replies, adopted, {}).value().views[0];
+  EXPECT_GT(again.history_id, adopted.views[0].history_id);
+  EXPECT_TRUE(have_diverged(again.get_lineage(), adopted.views[0].get_lineage()));
+
+  replies[0]->stable_index = replies[0]->complete_index = make_stamp(5, 2);
+  EXPECT_THAT(compute_adopted_metadata(config, parameters, replies, stored, {}).status().ToString(),
+              testing::HasSubstr("the data directories of: s0"));
+}
+
 }  // namespace
 }  // namespace batchstore
