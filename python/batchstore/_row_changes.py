@@ -13,9 +13,6 @@ class RowObserver(Protocol):
     def record_change(self, ids: NDArray[np.int64] | None) -> None:
         """`ids` are ascending and not empty. None means all rows."""
 
-    def reads_through_other_client(self, client: object) -> bool:
-        """Whether record_change reads rows, through a client other than `client`."""
-
 
 ANY_TABLE = -1
 """Replaces the creation id of a handle that follows a name. Every change outdates all its rows."""
@@ -36,38 +33,6 @@ def notify_observers(creation_id: int, ids: NDArray[np.int64] | None) -> None:
         for reference in observers.valuerefs():
             if observer := reference():
                 observer.record_change(ascending_ids)
-
-
-def has_other_reader(creation_id: int, client: object) -> bool:
-    """If so, notify_observers must follow the end of a queued write, which only `client` would wait for."""
-    observers = _observers_by_table.get(creation_id)
-    return any(
-        (observer := reference()) is not None and observer.reads_through_other_client(client)
-        for reference in (observers.valuerefs() if observers else ())
-    )
-
-
-class StateObserver(Protocol):
-    def record_drop(self, creation_id: int) -> None:
-        """This process has dropped the observed optimizer state of the table `creation_id`."""
-
-
-StateObservers = weakref.WeakValueDictionary[int, StateObserver]  # By their id.
-
-_observers_by_state: weakref.WeakValueDictionary[tuple[int, str], StateObservers] = (
-    weakref.WeakValueDictionary()
-)
-
-
-def get_state_observers(creation_id: int, kind: str) -> StateObservers:
-    """Like get_observers, for the table's optimizer state `kind`."""
-    return _observers_by_state.setdefault((creation_id, kind), weakref.WeakValueDictionary())
-
-
-def notify_state_drop(creation_id: int, kind: str) -> None:
-    for reference in get_state_observers(creation_id, kind).valuerefs():
-        if observer := reference():
-            observer.record_drop(creation_id)
 
 
 @contextlib.contextmanager

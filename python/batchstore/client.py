@@ -1,6 +1,5 @@
 """The connection to a cluster, and its catalog of tables."""
 
-import contextlib
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -26,7 +25,7 @@ from batchstore._arrays import Array, convert_ids, is_tensor
 from batchstore._connection import Connection
 from batchstore._output import Output
 from batchstore._progress import ProgressCallback, convert_progress
-from batchstore._row_changes import has_other_reader, report_changes
+from batchstore._row_changes import report_changes
 from batchstore.errors import ArgumentTypeError, Error, InvalidArgumentError
 from batchstore.future import Future
 from batchstore.table import Table, TableInfo, Versions
@@ -249,9 +248,6 @@ class Client(Connection):
             handles = self._get_handles()
             operation = _native.enqueue_writes(handles.client, requests, convert_timeout(timeout))
             handles.record_queued_write(operation, {each.observed_id for each in requests})
-            if any(has_other_reader(each.observed_id, self) for each in requests):
-                with contextlib.suppress(Error):  # The queue and the future keep it.
-                    operation.wait(None)
         return Future(operation, lambda: None)
 
     def _start_lookups(

@@ -21,7 +21,7 @@ from batchstore._connection import Connection
 from batchstore._native import CallKind, OptimizerKind
 from batchstore._output import Output, allocate_output, wrap_output
 from batchstore._progress import ProgressCallback, convert_progress
-from batchstore._row_changes import notify_state_drop, report_changes
+from batchstore._row_changes import report_changes
 from batchstore.errors import Error, InvalidArgumentError, NotFoundError
 from batchstore.future import Future
 from batchstore.optimizer import OptimizerStep, convert_step
@@ -229,8 +229,8 @@ class Table:
 
     def drop_optimizer_state(self, kind: str) -> None:
         """Frees the state, so that the next optimizer starts afresh. Its current users get NotFoundError."""
-        self._get_native_table().drop_optimizer_state(find_member("kind", kind, OptimizerKind))
-        notify_state_drop(self.creation_id, kind)
+        with report_changes([(self.creation_id, None)]):
+            self._get_native_table().drop_optimizer_state(find_member("kind", kind, OptimizerKind))
 
     def export(
         self,

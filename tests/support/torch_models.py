@@ -1,6 +1,7 @@
 """Runs one training program on a table and on a local weight, and compares the results."""
 
 import atexit
+import io
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -49,6 +50,12 @@ def make_local_model(table: batchstore.Table, sparse: bool = True, **options: An
     return Model(
         torch.nn.Embedding.from_pretrained(table.get(ALL_IDS), freeze=False, sparse=sparse, **options)
     )
+
+
+def save_and_load(value: Any, weights_only: bool = torch.__version__ >= "2") -> Any:
+    """With `weights_only`, PyTorch 1.13 refuses a float."""
+    torch.save(value, file := io.BytesIO())
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=weights_only)
 
 
 def generate_ids(seed: int) -> torch.Tensor:

@@ -8,10 +8,14 @@ try:
 except ModuleNotFoundError as error:
     raise ModuleNotFoundError(f"batchstore.torch needs PyTorch (pip install torch): {error}") from error
 
+from batchstore.torch._data_parallel import extend_data_parallel
+from batchstore.torch._dense_optimizer import extend_torch_optimizers
 from batchstore.torch._lookup import PrefetchedInput
 from batchstore.torch._modules import Embedding, EmbeddingBag
+from batchstore.torch._operator import register_operators
 from batchstore.torch._optimizers import Adagrad, RowWiseAdagrad, SparseAdam, SparseSGD
-from batchstore.torch._weight import TableWeight, list_dense_parameters
+from batchstore.torch._version import HAS_EXTENSION_API
+from batchstore.torch._weight import TableWeight, drop_snapshots, list_dense_parameters
 
 __all__ = [
     "Adagrad",
@@ -22,8 +26,14 @@ __all__ = [
     "SparseAdam",
     "SparseSGD",
     "TableWeight",
+    "drop_snapshots",
     "list_dense_parameters",
 ]
+
+if HAS_EXTENSION_API:
+    register_operators()
+    extend_torch_optimizers()
+    extend_data_parallel()
 
 if TYPE_CHECKING:
     from batchstore.torch._torchrec import EmbeddingBagCollection as EmbeddingBagCollection

@@ -4,56 +4,19 @@ Thus neither it nor a GradScaler that works for it ever sees their gradients. On
 """
 
 import copy
+import functools
 import weakref
 from collections import OrderedDict
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable
+from multiprocessing.reduction import ForkingPickler
+from typing import Any
 
 import torch
 
 from batchstore.errors import UnsupportedOperationError
-from batchstore.torch._version import disable_compilation, find_method_call
-
-if TYPE_CHECKING:
-    from batchstore.torch._weight import TableWeight
-
-
-class DeferredZeroGrad:
-    """A torch optimizer's step and zero_grad may precede the table's step, as in a loop over both optimizers.
-
-    Such a zero_grad takes effect after the table's step, or in the next backward pass.
-    """
-
-    def __init__(self) -> None:
-        self.is_step_expected = False  # The table's optimizer has not used the gradient.
-        self.has_dense_step = False  # A torch optimizer has stepped since the backward pass.
-        self.is_requested = self._sets_to_none = False
-
-    def request_zero_grad(self, set_to_none: bool) -> None:
-        self.is_requested = True
-        self._sets_to_none |= set_to_none
-
-    def begin_backward(self, weight: "TableWeight") -> None:
-        self.end_step(weight)
-        self.is_step_expected = True
-
-    def begin_step(self, weight: "TableWeight") -> None:
-        """A zero_grad without a step may or may not skip the batch, unless a GradScaler omitted that step."""
-        is_ambiguous = self.is_requested and not self.has_dense_step and weight.has_gradient_rows()
-        if is_ambiguous and not find_method_call(torch.amp.GradScaler, "step"):
-            raise UnsupportedOperationError(
-                f"a torch optimizer's zero_grad came before any step with the gradient of table "
-                f"{weight.table.name!r}. Step the table first to apply that gradient, "
-                "or call model.zero_grad() to discard it."
-            )
-
-    def record_assignment(self) -> None:
-        """A gradient that is assigned after zero_grad is meant for the table's step."""
-        self.has_dense_step |= self.is_requested
-
-    def end_step(self, weight: "TableWeight") -> None:
-        if self.is_requested and (gradient := weight.grad) is not None:
-            weight.grad = None if self._sets_to_none else torch.zeros_like(gradient)
-        self.is_step_expected = self.has_dense_step = self.is_requested = self._sets_to_none = False
+from batchstore.torch._deferred_zero_grad import DeferredZeroGrad
+from batchstore.torch._version import disable_compilation
+from batchstore.torch._weight import TableWeight
 
 
 def _list_parameters(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
@@ -92,8 +55,11 @@ class _RemovedWeights:
         return [], self.indices, self._has_lost_weights or any(each.requires_grad for each in self.weights)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if any(weight.is_pickled_with_rows() for weight in self.weights):
+        if any(weight.save_rows is not False for weight in self.weights):
             return _RemovedWeights, (self._optimizer,), self._get_state_without_weights()
+        return self.reduce_to_handles()
+
+    def reduce_to_handles(self) -> tuple[Any, ...]:
         return _RemovedWeights, (self._optimizer,), (self.weights, self.indices, self._has_lost_weights)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "_RemovedWeights":
@@ -106,7 +72,7 @@ class _RemovedWeights:
         for weight in self.weights:
             weight.deferred_zero_grad = weight.deferred_zero_grad or DeferredZeroGrad()
 
-    def _list_deferrals(self) -> list[tuple["TableWeight", DeferredZeroGrad]]:
+    def _list_deferrals(self) -> list[tuple[TableWeight, DeferredZeroGrad]]:
         return [(each, each.deferred_zero_grad) for each in self.weights if each.deferred_zero_grad]
 
     @disable_compilation
@@ -179,24 +145,35 @@ def _remove_parameters(group: dict[str, Any], indices: list[int]) -> None:
         group[key] = [value for index, value in enumerate(group[key]) if index not in indices]
 
 
-@disable_compilation
-def leave_dense_optimizer(weight: "TableWeight") -> None:
-    """If a torch optimizer is adding a parameter group with `weight`, removes all tables from that group."""
-    call = find_method_call(torch.optim.Optimizer, "add_param_group")
-    if call is None or (optimizer := call["self"]) in weight.optimizers:
-        return
-    group = call.get("param_group", {"params": []})
+def _remove_weights(optimizer: torch.optim.Optimizer) -> None:
+    """Removes the weights of tables from the optimizer's last group, unless it trains tables."""
+    group = optimizer.param_groups[-1]
     indices = [
-        index for index, parameter in enumerate(group["params"]) if isinstance(parameter, type(weight))
+        index
+        for index, parameter in enumerate(group["params"])
+        if isinstance(parameter, TableWeight) and optimizer not in parameter.optimizers
     ]
     if not indices:
         return
     is_known = isinstance(optimizer.zero_grad, _RemovedWeights)
     removed = optimizer.zero_grad if is_known else _RemovedWeights(optimizer)
-    removed.indices[len(optimizer.param_groups)] = indices
+    removed.indices[len(optimizer.param_groups) - 1] = indices
     for index in indices:
-        removed.weights.append(removed_weight := group["params"][index])
-        removed_weight.deferred_zero_grad = removed_weight.deferred_zero_grad or DeferredZeroGrad()
+        removed.weights.append(weight := group["params"][index])
+        weight.deferred_zero_grad = weight.deferred_zero_grad or DeferredZeroGrad()
     _remove_parameters(group, indices)
     if removed.version_sum is not None:
         removed.version_sum += _sum_versions(group["params"])
+
+
+def extend_torch_optimizers() -> None:
+    """torch has no hook for the parameters that an optimizer is given, so this wraps add_param_group."""
+    add_group: Callable[..., None] = torch.optim.Optimizer.add_param_group
+
+    @functools.wraps(add_group)
+    def add_param_group(self: torch.optim.Optimizer, param_group: dict[str, Any]) -> None:
+        add_group(self, param_group)
+        _remove_weights(self)
+
+    torch.optim.Optimizer.add_param_group = add_param_group
+    ForkingPickler.register(_RemovedWeights, _RemovedWeights.reduce_to_handles)

@@ -1,17 +1,12 @@
 """The sparse gradient of a table's weight."""
 
+from functools import cached_property
 from typing import Any
 
 import torch
 
+from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._version import disable_compilation
-
-# In torch, the result of these functions is uncoalesced if an argument is.
-_UNCOALESCED_RESULTS = frozenset(
-    {"add", "sub", "mul", "div", "neg", "clone", "detach", "to", "float", "double", "cpu", "cuda", "__get__"}
-)
-# In torch, these leave a gradient uncoalesced unless the factor is sparse.
-_MULTIPLICATIONS = frozenset({"mul_", "multiply_", "__imul__", "_foreach_mul_"})
 
 
 def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:
@@ -58,21 +53,27 @@ def _extract_values(gradient: Any) -> Any:
     return values if gradient._nnz() else values.new_zeros(1)
 
 
-def _is_coalesced_in_torch(tensor: torch.Tensor) -> bool:
-    return bool(tensor.is_sparse and getattr(tensor, "is_coalesced_in_torch", tensor.is_coalesced()))
-
-
 class RowGradient(torch.Tensor):
     """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
     has_added_tensor = False  # The program has added or copied another tensor to it.
-    is_coalesced_in_torch = False  # If not, coalesce() returns a copy, as for a local weight's gradient.
 
-    @staticmethod
-    def record_assignment(gradient: torch.Tensor) -> None:
-        """Call it before convert_tensor, for a sparse `gradient` that the program stores in `grad`."""
-        if not isinstance(gradient, RowGradient):
-            vars(gradient).setdefault("is_coalesced_in_torch", gradient.is_coalesced())
+    @cached_property
+    def _coalesced_copies(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Each result of coalesce() since the last step, and its original values."""
+        return []
+
+    def check_coalesced_copies(self, table_name: str) -> None:
+        """In torch, the ids and the device decide whether coalesce() copies or returns the gradient."""
+        copies, self._coalesced_copies[:] = list(self._coalesced_copies), []
+        if not all(
+            copy._values().shape == values.shape and copy._values().allclose(values, 0, 0, True)
+            for copy, values in copies
+        ):
+            raise UnsupportedOperationError(
+                f"grad.coalesce() of table {table_name!r} returned a copy, which was changed in place. "
+                "Assign it to grad to apply the change, or clone() it first."
+            )
 
     @classmethod
     def convert_tensor(cls, gradient: torch.Tensor) -> None:
@@ -96,34 +97,19 @@ class RowGradient(torch.Tensor):
     def __torch_function__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         name, kwargs = func.__name__, kwargs or {}
         with torch._C.DisableTorchFunction():
-            if name in _MULTIPLICATIONS and args[1:] and not getattr(args[1], "is_sparse", False):
-                for gradient in args[0] if isinstance(args[0], list | tuple) else args[:1]:
-                    if isinstance(gradient, cls):
-                        gradient.is_coalesced_in_torch = False
             if args and _needs_only_values(name, args[1:], kwargs):
                 result = func(_extract_values(args[0]), *args[1:], **kwargs)
                 return args[0] if name.endswith("_") and result is not None else result
             result = func(*args, **kwargs)
-            gradients = [each for each in args if isinstance(each, cls)]
-            if not all(gradient.is_coalesced_in_torch for gradient in gradients):
-                if (
-                    name == "coalesce" and result is args[0] and result._nnz() > 1
-                ):  # One id is coalesced in torch.
-                    return result.clone()
-                if name in _UNCOALESCED_RESULTS and isinstance(result, torch.Tensor) and result.is_sparse:
-                    result.is_coalesced_in_torch = False
-            elif name == "detach" or func == torch.Tensor.data.__get__:
-                result.is_coalesced_in_torch = True
-            if name == "all_reduce" and args:
-                args[0].is_coalesced_in_torch = True
-            elif (
-                (name == "copy_" or func == torch.Tensor.data.__set__)
-                and args[1:]
-                and isinstance(args[0], cls)
-            ):
-                args[0].is_coalesced_in_torch = _is_coalesced_in_torch(args[1])
+            gradient = args[0] if args and isinstance(args[0], cls) else None
+            if gradient is not None and name == "coalesce":
+                result = result.clone()
+                gradient._coalesced_copies.append((result, result._values().clone()))
+            elif gradient is not None and (name in ("copy_", "zero_") or func == torch.Tensor.data.__set__):
+                gradient._coalesced_copies.clear()
             if name in ("add_", "sub_", "copy_"):
                 result.has_added_tensor = True
             if name == "detach" or func == torch.Tensor.data.__get__:
                 result.__class__ = cls
+                result._coalesced_copies = args[0]._coalesced_copies
             return result

@@ -2,6 +2,10 @@
 
 from collections import defaultdict
 
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
 from batchstore._arguments import find_member
 from batchstore._native import OptimizerKind
 from batchstore.errors import NotFoundError, UnsupportedOperationError
@@ -15,26 +19,25 @@ class InheritedState:
 
     def __init__(self, state: Table | None) -> None:
         self.state = state  # None if the optimizer may use all that is stored.
-        self.has_written_entry = False  # As by a load in place, even one that changed no row.
         self._stepped_bitmaps: dict[int, int] = defaultdict(int)  # By id // _BITMAP_SIZE.
 
-    def record_step(self, ids: list[int]) -> None:
-        for row_id in () if self.state is None else ids:
+    def record_step(self, ids: NDArray[np.int64]) -> None:
+        for row_id in () if self.state is None else ids.tolist():
             self._stepped_bitmaps[row_id // _BITMAP_SIZE] |= 1 << (row_id % _BITMAP_SIZE)
 
     def _is_stepped(self, row_id: int) -> bool:
-        return bool(self._stepped_bitmaps[row_id // _BITMAP_SIZE] >> (row_id % _BITMAP_SIZE) & 1)
+        return bool(self._stepped_bitmaps.get(row_id // _BITMAP_SIZE, 0) >> (row_id % _BITMAP_SIZE) & 1)
 
-    def shows_inherited_rows(self, nonzero_ids: list[int]) -> bool:
-        """Like has_inherited_rows, for rows that were read already."""
-        row_id = next((each for each in nonzero_ids if not self._is_stepped(each)), None)
-        return row_id is not None and self.has_inherited_rows([row_id])
+    def mask_stepped_rows(self, ids: torch.Tensor) -> torch.Tensor:
+        return torch.tensor(list(map(self._is_stepped, ids.tolist())), device="cpu")
 
-    def has_inherited_rows(self, ids: list[int]) -> bool:
+    def has_inherited_rows(self, ids: NDArray[np.int64]) -> bool:
         if self.state is None:
             return False
         try:
-            return bool(self.state.get([row_id for row_id in ids if not self._is_stepped(row_id)]).any())
+            return bool(
+                self.state.get([row_id for row_id in ids.tolist() if not self._is_stepped(row_id)]).any()
+            )
         except NotFoundError:
             self.state = None
             return False

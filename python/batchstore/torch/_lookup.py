@@ -13,9 +13,9 @@ from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
 from batchstore._connection import list_other_queued_writes
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table_requests import Lookup
-from batchstore.torch._distributed import record_collective_count
+from batchstore.torch._collectives import count_collectives
 from batchstore.torch._version import disable_compilation, is_capturing_cuda_graph
-from batchstore.torch._weight import TableWeight, check_replicas
+from batchstore.torch._weight import TableWeight
 
 _MAX_RECORDED_WRITE_COUNT = 32
 
@@ -72,9 +72,6 @@ class TableLookup:
             self.is_outdated = True
         else:
             self.written_ids.append(ids)
-
-    def reads_through_other_client(self, client: object) -> bool:
-        return False
 
     def make_read(self, ids: torch.Tensor) -> Lookup:
         table = self.weight.table
@@ -140,7 +137,8 @@ class PrefetchedInput:
         self.handle = create_handle(self)
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
-            lookup.weight.prefetched_lookups[id(lookup)] = lookup
+            lookup.weight.load_barrier.record_read()
+            lookup.weight.observers[id(lookup)] = lookup
             if list_other_queued_writes(lookup.weight.table.client, lookup.weight.table._get_observed_id()):
                 lookup.record_change(None)
         self._reads = _Reads([lookup.make_read(lookup.ids) for lookup in self.lookups])
@@ -150,9 +148,10 @@ class PrefetchedInput:
         if [id(weight) for weight in weights] != [id(lookup.weight) for lookup in self.lookups]:
             raise InvalidArgumentError("input was prefetched by another module")
         _check_not_capturing()
+        collective_count = count_collectives()
         for lookup in self.lookups:
-            lookup.weight.raw_copies.check_unmodified(lookup.id_array)
-        record_collective_count(weights)
+            lookup.weight.check_copies(lookup.id_array)
+            lookup.weight.collective_counts.record_lookup(collective_count)
         outdated = {
             index: indices
             for index, lookup in enumerate(self.lookups)
@@ -170,7 +169,6 @@ class PrefetchedInput:
             rows = _Reads([lookup.make_read(lookup.ids) for lookup in lookups]).wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
             rows[index] = rows[index].index_copy(0, indices, new_rows)
-        check_replicas(weights)
         for input in self.inputs:  # Compiled graphs read them.
             if input.is_cuda:
                 input.record_stream(torch.cuda.current_stream(input.device))

@@ -1,4 +1,4 @@
-"""The memory that copies of tables take in this process, and the memory that the process may use."""
+"""The memory that copies of tables may take in this process."""
 
 import contextlib
 import functools
@@ -6,15 +6,11 @@ import gc
 import os
 from pathlib import Path
 
-import torch
-from torch.multiprocessing.reductions import StorageWeakRef
-
-from batchstore.torch._version import get_storage
+from batchstore.torch._copies import count_copied_bytes
+from batchstore.torch._version import count_ranks
 
 _CGROUP_MEMBERSHIP_FILE, _CGROUP_DIRECTORY = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 _LIMIT_FILE_NAMES = {"": "memory.max", "memory": "memory.limit_in_bytes"}  # By controller: cgroup v2 and v1.
-
-_copies: dict[int, tuple[StorageWeakRef, int]] = {}  # Each storage and its size, by the id of the reference.
 
 
 @functools.cache
@@ -31,21 +27,10 @@ def _read_cgroup_limits() -> tuple[int, ...]:
     return tuple(limits)
 
 
-def _count_copied_bytes() -> int:
-    for key, (storage, _) in _copies.copy().items():
-        if storage.expired():
-            _copies.pop(key, None)
-    return sum(byte_count for _, byte_count in _copies.copy().values())
-
-
 def has_memory_for_copy(byte_count: int) -> bool:
-    """Whether `byte_count` and the copies that still exist take at most half of the memory."""
-    limit = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_read_cgroup_limits()]) // 2
-    if byte_count <= limit < byte_count + _count_copied_bytes():
+    """Whether `byte_count` and the existing copies take at most half of this rank's share of the memory."""
+    memory_bytes = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_read_cgroup_limits()])
+    limit = memory_bytes // 2 // max(1, int(os.environ.get("LOCAL_WORLD_SIZE", count_ranks())))
+    if byte_count <= limit < byte_count + count_copied_bytes():
         gc.collect()
-    return byte_count + _count_copied_bytes() <= limit
-
-
-def record_copy(rows: torch.Tensor) -> None:
-    storage = StorageWeakRef(get_storage(rows))
-    _copies[id(storage)] = storage, rows.numel() * rows.element_size()
+    return byte_count + count_copied_bytes() <= limit

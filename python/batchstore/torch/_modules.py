@@ -1,7 +1,7 @@
 """Embedding and EmbeddingBag."""
 
 import copy
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -10,13 +10,11 @@ from torch.nn import functional
 from batchstore._arguments import check_type
 from batchstore.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from batchstore.table import Table
-from batchstore.torch import _operator  # noqa: F401  Registers torch.ops.batchstore.
 from batchstore.torch._autograd import GatheredRows, create_proxy
-from batchstore.torch._distributed import join_data_parallel, skip_state_broadcast
 from batchstore.torch._lookup import PrefetchedInput, check_weights, create_handle
-from batchstore.torch._matrix import TableMatrix
+from batchstore.torch._options import SaveRows, convert_flag, convert_save_rows
+from batchstore.torch._pickling import HandleHolder
 from batchstore.torch._version import is_compiling
-from batchstore.torch._view import TableView
 from batchstore.torch._weight import TableWeight, open_weight
 
 # Attributes of the torch.nn modules that a program can assign, with the only value that a table supports.
@@ -31,13 +29,13 @@ class LocalEmbedding(NamedTuple):
     padding_idx: int | None
 
 
-class TableModule(torch.nn.Module):
+class TableModule(HandleHolder, torch.nn.Module):
     """A module whose one parameter is the weight of a table."""
 
     weight: TableWeight
-    save_rows: bool | None
+    save_rows: SaveRows
 
-    def __init__(self, table: Table, padding_idx: int | None, freeze: bool, save_rows: bool | None) -> None:
+    def __init__(self, table: Table, padding_idx: int | None, freeze: bool, save_rows: SaveRows) -> None:
         torch.nn.Module.__init__(self)  # That of torch.nn.Embedding would allocate a local weight.
         if "float" not in check_type("table", table, Table).dtype:
             raise ArgumentTypeError(f"table {table.name!r} has dtype {table.dtype}; expected floating point")
@@ -47,9 +45,9 @@ class TableModule(torch.nn.Module):
         self.num_embeddings = row_count
         self.embedding_dim = table.dim
         self.padding_idx = None if padding_idx is None else padding_idx % row_count
-        self.save_rows = None if save_rows is None else bool(save_rows)
+        self.save_rows = save_rows
         self.norm_type = 2.0
-        self.weight = open_weight(table, self.save_rows, requires_grad=not freeze)
+        self.weight = open_weight(table, self.save_rows, requires_grad=not convert_flag("freeze", freeze))
         self.__dict__.update(_FIXED_OPTIONS)
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -57,16 +55,7 @@ class TableModule(torch.nn.Module):
             raise UnsupportedOperationError(f"{name} is {value}; tables support only {_FIXED_OPTIONS[name]}")
         if name == "padding_idx" and value is not None and value < 0:
             value += self.num_embeddings
-        super().__setattr__(name, value)
-
-    def named_modules(
-        self, memo: Any = None, prefix: str = "", remove_duplicate: bool = True
-    ) -> Iterator[tuple[str, torch.nn.Module]]:
-        if not is_compiling():
-            join_data_parallel()
-            skip_state_broadcast(self.weight, f"{prefix}.weight" if prefix else "weight")
-        modules: Iterator[tuple[str, torch.nn.Module]] = super().named_modules(memo, prefix, remove_duplicate)
-        return modules
+        super().__setattr__(name, convert_save_rows(value) if name == "save_rows" else value)
 
     @property
     def table(self) -> Table:
@@ -78,7 +67,7 @@ class TableModule(torch.nn.Module):
 
     @freeze.setter
     def freeze(self, freeze: bool) -> None:
-        self.weight.requires_grad = not freeze
+        self.weight.requires_grad = not convert_flag("freeze", freeze)
 
     def extra_repr(self) -> str:
         return f"{self.table!r}, padding_idx={self.padding_idx}, freeze={self.freeze}"
@@ -121,15 +110,14 @@ class TableModule(torch.nn.Module):
             )
         weight = self.weight
         if id(weight) not in memo:
-            rows = weight.detach().clone()
-            memo[id(weight)] = torch.nn.Parameter(rows, weight.requires_grad)
+            memo[id(weight)] = torch.nn.Parameter(weight.read_rows(), weight.requires_grad)
         module = memo[id(self)] = object.__new__(self._get_local_type())
         module.__setstate__(copy.deepcopy(self._get_local_state(), memo))
         return module
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        """Like deepcopy, torch.save gives the torch.nn module with the present rows."""
-        if type(self) in (Embedding, EmbeddingBag) and self.weight.is_pickled_with_rows():
+        """Like deepcopy, gives the torch.nn module with the present rows."""
+        if type(self) in (Embedding, EmbeddingBag) and self.weight.save_rows is not False:
             return object.__new__, (self._get_local_type(),), self._get_local_state()
         self.weight.check_pickled_as_handle("a subclass of a batchstore module")
         return super().__reduce_ex__(protocol)
@@ -138,16 +126,8 @@ class TableModule(torch.nn.Module):
         return torch.nn.EmbeddingBag if isinstance(self, EmbeddingBag) else torch.nn.Embedding
 
     def _get_local_state(self) -> dict[str, Any]:
-        own_names = {
-            "_handle",
-            "_proxy",
-            "_bound_weights",
-            "_compiled_call_impl",
-            "save_rows",
-            "reducer_placeholder",
-        }
+        own_names = {"_handle", "_proxy", "_bound_weights", "_compiled_call_impl", "save_rows"}
         state = {name: value for name, value in vars(self).items() if name not in own_names}
-        state["_modules"] = {name: value for name, value in self._modules.items() if name not in own_names}
         return state | {"sparse": state.get("mode") != "max"}
 
     def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], *arguments: Any, **options: Any) -> Any:
@@ -164,14 +144,14 @@ class TableModule(torch.nn.Module):
             self._parameters["weight"] = weight
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
-        super()._save_to_state_dict(destination, prefix, keep_vars)
+        super()._save_to_state_dict(destination, prefix, keep_vars=True)  # detach() would copy the weight.
+        for name, _ in (*self.named_parameters(recurse=False), *self.named_buffers(recurse=False)):
+            if not keep_vars and name != "weight" and prefix + name in destination:
+                destination[prefix + name] = destination[prefix + name].detach()
         if self.save_rows is False:
             del destination[prefix + "weight"]
         elif not keep_vars:
-            destination[prefix + "weight"] = self._make_entry()
-
-    def _make_entry(self) -> TableView:
-        return TableView(TableMatrix(self.weight, is_writable=True), self.weight.device)
+            destination[prefix + "weight"] = self.weight.copy_entry(self.save_rows)
 
     def _load_from_state_dict(
         self,
@@ -190,14 +170,9 @@ class TableModule(torch.nn.Module):
             state_dict[key] = entry
         if strict and (entry is not None or self.save_rows is False or self.freeze):
             missing_keys.remove(key)
-        if (
-            entry is not None
-            and entry is not weight
-            and (view := self._make_entry()).check_source(key, entry)
-        ):
-            if metadata.get("assign_to_params_buffers") and not view.is_alias_of(entry):
-                weight.detach_views()
-            self._make_entry().copy_(entry.detach())
+        weight.table.refresh_info()  # A load accepts the restores that other processes have made.
+        if entry is not None and entry is not weight:
+            weight.load_entry(prefix, entry, load_token=missing_keys)
 
 
 def _fetch_for_compiler(
@@ -253,7 +228,8 @@ class Embedding(TableModule, torch.nn.Embedding):
     """Like torch.nn.Embedding.from_pretrained(rows, sparse=True) on the table's rows.
 
     The trainable modules of one table and client share their weight.
-    With `save_rows=False`, state dicts omit the rows. With True, they may take more than half of the memory.
+    A state dict holds a copy of the rows, or refers to a snapshot if they do not fit in memory. `save_rows`
+    selects the copy (True), the reference ("snapshot") or no entry (False).
     """
 
     def __init__(
@@ -262,7 +238,7 @@ class Embedding(TableModule, torch.nn.Embedding):
         padding_idx: int | None = None,
         *,
         freeze: bool = True,
-        save_rows: bool | None = None,
+        save_rows: SaveRows = None,
     ) -> None:
         super().__init__(table, padding_idx, freeze, save_rows)
 
@@ -281,13 +257,13 @@ class EmbeddingBag(TableModule, torch.nn.EmbeddingBag):
         padding_idx: int | None = None,
         include_last_offset: bool = False,
         freeze: bool = True,
-        save_rows: bool | None = None,
+        save_rows: SaveRows = None,
     ) -> None:
         super().__init__(table, padding_idx, freeze, save_rows)
         if mode not in ("sum", "mean", "max"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected one of sum, mean, max")
         self.mode = mode
-        self.include_last_offset = include_last_offset
+        self.include_last_offset = convert_flag("include_last_offset", include_last_offset)
 
     def forward(
         self,

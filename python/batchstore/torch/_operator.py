@@ -8,7 +8,6 @@ import torch
 
 from batchstore.torch._autograd import add_proxy_gradient, remove_padding
 from batchstore.torch._lookup import PrefetchedInput, resolve_handle
-from batchstore.torch._version import HAS_EXTENSION_API
 
 Tensors = list[torch.Tensor]
 
@@ -64,7 +63,7 @@ def _run_backward(ctx: Any, gradients: Tensors) -> tuple[Any, ...]:
     return [None] * table_count, [None] * table_count, proxy_gradients, None
 
 
-def _register_operators() -> None:
+def register_operators() -> None:
     schema = "(Tensor[] modules, Tensor[] inputs, Tensor[] proxies, Tensor? prefetched) -> Tensor[]"
     # A replayed CUDA graph would not run the host's part.
     tags = {"tags": (torch.Tag.cudagraph_unsafe,)} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
@@ -74,7 +73,3 @@ def _register_operators() -> None:
     lookup.register_autograd(_run_backward, setup_context=_save_arguments)
     backward = define_operator("batchstore::lookup_backward", _record_gradient)
     backward.register_fake(_make_proxy_gradient)
-
-
-if HAS_EXTENSION_API:
-    _register_operators()

@@ -9,8 +9,8 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
-from batchstore._call_time import share_call_time
 from batchstore.errors import (
+    ArgumentTypeError,
     Error,
     InvalidArgumentError,
     NonFiniteError,
@@ -27,11 +27,16 @@ from batchstore.torch._distributed import (
     find_process_group,
     wait_for_all_writes,
 )
-from batchstore.torch._replica import fetch_changes, record_group_step
+from batchstore.torch._gradient import RowGradient
+from batchstore.torch._options import convert_flag
+from batchstore.torch._pickling import HandleHolder
+from batchstore.torch._rank_loads import LoadBarrier
 from batchstore.torch._version import disable_compilation
-from batchstore.torch._weight import TableWeight, check_replicas
+from batchstore.torch._weight import TableWeight
 
 Group = dict[str, Any]
+
+_NO_IDS = np.zeros(0, np.int64)
 
 
 def _expand_module(parameters: Any) -> Any:
@@ -73,7 +78,7 @@ def _collect_gradients(weights: list[TableWeight]) -> dict[TableWeight, torch.Te
     return gradients
 
 
-class TableOptimizer(torch.optim.Optimizer):
+class TableOptimizer(HandleHolder, torch.optim.Optimizer):
     """`model` is a module, whose tables are trained, or weights of tables, or parameter groups of either.
 
     With `asynchronous`, step() returns once its writes are queued. Later lookups of the same client see
@@ -96,6 +101,8 @@ class TableOptimizer(torch.optim.Optimizer):
         asynchronous: bool = False,
         process_group: Any = None,
     ) -> None:
+        if not (process_group is None or process_group is False or hasattr(process_group, "rank")):
+            raise ArgumentTypeError(f"process_group is {process_group!r}; expected a group, False or None")
         self._process_group = process_group
         options = {
             "maximize": maximize,
@@ -104,9 +111,12 @@ class TableOptimizer(torch.optim.Optimizer):
         }
         super().__init__(_expand_module(model), defaults | options)
 
-    def __getstate__(self) -> dict[str, Any]:
+    def __reduce_ex__(self, protocol: Any) -> Any:
         for _, weight in list_weights(self):
-            weight.check_pickled_as_handle("an optimizer of tables")
+            weight.check_pickled_as_handle("an optimizer")
+        return super().__reduce_ex__(protocol)
+
+    def __getstate__(self) -> dict[str, Any]:
         options = {"_process_group": False} if self._process_group is False else {}
         return {**super().__getstate__(), **options}
 
@@ -146,6 +156,14 @@ class TableOptimizer(torch.optim.Optimizer):
             if group is self.param_groups[-1]:
                 self._initialize_state(group, weight)
 
+    @property
+    def _step_supports_amp_scaling(self) -> bool:
+        """GradScaler.step reads this. It may have skipped the torch optimizer that called zero_grad."""
+        for _, weight in list_weights(self):
+            if weight.deferred_zero_grad:
+                weight.deferred_zero_grad.keep_gradient()
+        return False
+
     def flush(self) -> None:
         """Waits for the asynchronous steps, and raises their error unless an earlier call has."""
         for client in {weight.table.client for _, weight in list_weights(self)}:
@@ -158,8 +176,7 @@ class TableOptimizer(torch.optim.Optimizer):
             loss = None if closure is None else closure()
         for group in self.param_groups:
             self._validate_group(group)
-        with share_call_time(), torch.no_grad(), torch._C.DisableTorchFunction():
-            self._validate_state()
+        with torch.no_grad(), torch._C.DisableTorchFunction():
             self._write_gradients(list_weights(self))
         return loss
 
@@ -167,18 +184,33 @@ class TableOptimizer(torch.optim.Optimizer):
         convert_nonnegative(
             "lr", float(group["lr"]) if isinstance(group["lr"], torch.Tensor) else group["lr"]
         )
+        for option in ("maximize", "stochastic_rounding", "asynchronous"):
+            convert_flag(option, group[option])
         for option in ("momentum", "weight_decay"):  # They would change rows that have no gradient.
             if group.get(option):
                 raise InvalidArgumentError(f"{option} is {group[option]}; tables support only 0")
 
-    def _validate_state(self) -> None:
-        pass
+    def _get_counts(self, weight: TableWeight) -> Group:
+        """Returns the dict with the entry "step"."""
+        counts: Group = self.state[weight]
+        return counts
 
-    def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
-        """Runs in each step, on all ranks before any of them writes."""
+    def _prepare_step(self, group: Group, weight: TableWeight, ids: NDArray[np.int64]) -> None:
+        """Runs on all ranks before any of them writes. `ids` are those of this rank's gradient."""
+        weight.check_copies(ids)
+        if isinstance(gradient := weight.grad, RowGradient):
+            gradient.check_coalesced_copies(weight.table.name)
+        weight.load_barrier.check_loaded()
+        if weight.deferred_zero_grad:
+            weight.deferred_zero_grad.begin_step(weight)
+        if len(ids):
+            weight.ownership.check_writer(weight.table.name)
+
+    def _list_load_barriers(self, weight: TableWeight) -> list[LoadBarrier]:
+        return [weight.load_barrier]
 
     def _record_step(self, weight: TableWeight, ids: NDArray[np.int64]) -> None:
-        pass
+        weight.record_step(ids)
 
     def _get_step_options(self, group: Group, step_number: int) -> Group:
         """Returns the fields of OptimizerStep that depend on the optimizer."""
@@ -197,12 +229,12 @@ class TableOptimizer(torch.optim.Optimizer):
         }
 
     def _describe_next_step(self, group: Group, weight: TableWeight) -> str:
-        options = self._get_step_options(group, int(self.state[weight].get("step", 0)) + 1)
+        options = self._get_step_options(group, int(self._get_counts(weight).get("step", 0)) + 1)
         values = {name: float(value) for name, value in options.items()}
         return f"{self.kind} with {values} and maximize={bool(group['maximize'])}"
 
     def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
-        state = self.state[weight]
+        state = self._get_counts(weight)
         state["step"] = int(state.get("step", 0)) + 1
         options = self._get_step_options(group, state["step"])
         return OptimizerStep(self.kind, stochastic_rounding=group["stochastic_rounding"], **options)
@@ -214,24 +246,18 @@ class TableOptimizer(torch.optim.Optimizer):
     def _track_step(self, ids_by_weight: dict[TableWeight, NDArray[np.int64]]) -> Iterator[StepProgress]:
         """Records the step afterwards. One that fails without writing is not counted."""
         progress = StepProgress()
-        counts = {weight: self.state[weight].get("step", 0) for weight in ids_by_weight}
+        counts = {weight: self._get_counts(weight).get("step", 0) for weight in ids_by_weight}
         try:
             yield progress
         except BaseException:
             if not progress.may_have_written:
                 for weight, count in counts.items():
-                    self.state[weight]["step"] = count
+                    self._get_counts(weight)["step"] = count
                 ids_by_weight = {}
             raise
         finally:
-            fetch_changes(weight.replica for weight in ids_by_weight)
             for weight, ids in ids_by_weight.items():
-                weight.replica.end_step()
-                weight.record_write(ids)
                 self._record_step(weight, ids)
-                if weight.deferred_zero_grad:
-                    weight.deferred_zero_grad.end_step(weight)
-                weight.collective_counts.record_step()
 
     def _write_gradients(self, entries: list[tuple[Group, TableWeight]]) -> None:
         weights = [weight for _, weight in entries]
@@ -240,17 +266,11 @@ class TableOptimizer(torch.optim.Optimizer):
         devices: dict[Any, torch.device] = {}
         for weight, process_group in process_groups.items():
             devices.setdefault(process_group, weight.device)
-            if not weight.collective_counts.is_synchronous:
-                weight.join_group(process_group)
         try:
-            check_replicas(weights)
             for group, weight in entries:
-                weight.replica.begin_step()
-                if weight.deferred_zero_grad:
-                    weight.deferred_zero_grad.begin_step(weight)
-                if weight in sparse_gradients:
-                    weight.ownership.check_writer(weight.table.name)
-                    self._check_stored_state(group, weight)
+                gradient = sparse_gradients.get(weight)
+                ids = _NO_IDS if gradient is None else gradient._indices()[0].to("cpu", copy=True).numpy()
+                self._prepare_step(group, weight, ids)
         except Exception:
             if devices:  # The other ranks raise in the first group's collective.
                 announce_refused_step(*next(iter(devices.items())))
@@ -259,7 +279,6 @@ class TableOptimizer(torch.optim.Optimizer):
             shared = [entry for entry in entries if process_groups.get(entry[1]) is process_group]
             options = "; ".join(self._describe_next_step(*entry) for entry in shared)
             agree_on_gradients([weight for _, weight in shared], process_group, options)
-            record_group_step(process_group)
         gradients = _copy_gradients_to_host(_collect_gradients(weights) if devices else sparse_gradients)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
         with contextlib.ExitStack() as stack:
@@ -271,7 +290,8 @@ class TableOptimizer(torch.optim.Optimizer):
             for group, weight in entries:
                 if weight not in gradients:
                     continue
-                weight.invalidate_detached_views()
+                for barrier in self._list_load_barriers(weight):
+                    barrier.record_step(is_independent=weight not in process_groups)
                 ids, values = gradients[weight]
                 if process_group := process_groups.get(weight):
                     share = slice(process_group.rank(), None, process_group.size())

@@ -20,6 +20,8 @@ from batchstore.table import Table
 from batchstore.torch._fused_optimizer import InBackwardOptimizer
 from batchstore.torch._lookup import PrefetchedInput
 from batchstore.torch._modules import EmbeddingBag, LocalEmbedding, fetch_embeddings
+from batchstore.torch._options import SaveRows, convert_flag
+from batchstore.torch._pickling import HandleHolder
 
 
 def _find_table(source: Client | Mapping[str, Table], config: EmbeddingBagConfig) -> Table:
@@ -31,11 +33,12 @@ def _find_table(source: Client | Mapping[str, Table], config: EmbeddingBagConfig
     return table
 
 
-class EmbeddingBagCollection(EmbeddingBagCollectionInterface, FusedOptimizerModule):
+class EmbeddingBagCollection(HandleHolder, EmbeddingBagCollectionInterface, FusedOptimizerModule):
     """Computes what torchrec.EmbeddingBagCollection does, with one lookup call for all its tables.
 
     `source` is a client, which opens the tables by the names in `tables`, or maps those names to tables.
     The stored rows are used as they are, so the initializers and data types in `tables` have no effect.
+    `freeze` applies to all tables. To freeze one, set `embedding_bags[name].freeze`.
     """
 
     def __init__(
@@ -45,11 +48,11 @@ class EmbeddingBagCollection(EmbeddingBagCollectionInterface, FusedOptimizerModu
         is_weighted: bool = False,
         *,
         freeze: bool = True,
-        save_rows: bool | None = None,
+        save_rows: SaveRows = None,
     ) -> None:
         super().__init__()
         self._configs = tables
-        self._is_weighted = is_weighted
+        self._is_weighted = convert_flag("is_weighted", is_weighted)
         self.embedding_bags = torch.nn.ModuleDict()
         for config in tables:
             if config.name in self.embedding_bags:

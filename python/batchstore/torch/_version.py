@@ -1,6 +1,5 @@
 """What the installed PyTorch offers, and the parts of it that have no public name."""
 
-import inspect
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -12,9 +11,6 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 HAS_EXTENSION_API: bool = torch.__version__ >= "2.4"
 """Custom operators, and hooks on optimizers and on accumulated gradients."""
-
-COPIES_LOADED_STATE: bool = torch.__version__ < "2"
-"""Optimizer.load_state_dict makes a deepcopy, so the loaded dict does not follow training."""
 
 _HAS_DATA_ACCESS_ERRORS = hasattr(torch._C, "_set_storage_data_ptr_access_error_msg")
 _libraries: list[Any] = []  # The destruction of a library removes its kernels.
@@ -31,29 +27,6 @@ def is_compiling() -> bool:
 
 def is_capturing_cuda_graph() -> bool:
     return bool(torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing())
-
-
-def find_function_call(module_name: str, name: str) -> dict[str, Any] | None:
-    """Like find_method_call, for the function `name` of a Python module."""
-    frame = inspect.currentframe()
-    while frame := frame and frame.f_back:
-        if frame.f_code.co_name == name and frame.f_globals.get("__name__") == module_name:
-            return frame.f_locals
-    return None
-
-
-def is_in_torch_save() -> bool:
-    """Tells a checkpoint from other uses of pickle, such as the arguments of a worker process."""
-    return find_function_call("torch.serialization", "save") is not None
-
-
-def is_in_safetensors_save() -> bool:
-    """Its load_model also asks for the address of each entry."""
-    return any(find_function_call("safetensors.torch", name) is not None for name in ("save", "save_file"))
-
-
-def get_storage(tensor: torch.Tensor) -> Any:
-    return tensor.untyped_storage() if torch.__version__ >= "2" else tensor.storage()
 
 
 def forbid_data_access(tensor: torch.Tensor, message: str) -> None:
@@ -99,16 +72,3 @@ def get_backward_id() -> int | None:
 
 def call_after_backward(callback: Callable[[], object]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)
-
-
-def find_method_call(owner: type, name: str) -> dict[str, Any] | None:
-    """Returns the local variables of the innermost call of a method `name` on an instance of `owner`.
-
-    torch does not tell a parameter that an optimizer or DistributedDataParallel is adopting it. If a release
-    hides such a call from this function, the adopter reaches the weight's elements, which raises.
-    """
-    frame = inspect.currentframe() if HAS_EXTENSION_API else None
-    while frame := frame and frame.f_back:
-        if frame.f_code.co_name == name and isinstance(frame.f_locals.get("self"), owner):
-            return frame.f_locals
-    return None

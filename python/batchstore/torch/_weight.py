@@ -2,9 +2,9 @@
 
 import contextlib
 import gc
-import threading
 import weakref
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -15,22 +15,17 @@ from torch.utils._pytree import tree_flatten
 
 from batchstore._arrays import get_torch_dtype
 from batchstore._row_changes import ANY_TABLE, get_observers, notify_observers
-from batchstore.errors import UnsupportedOperationError
+from batchstore.errors import ArgumentTypeError, UnsupportedOperationError
 from batchstore.table import Table
 from batchstore.torch._collectives import CollectiveCounts
-from batchstore.torch._dense_optimizer import DeferredZeroGrad, leave_dense_optimizer
+from batchstore.torch._content import TableContent, create_load_barrier
+from batchstore.torch._copies import CopyMonitor, compute_checksum
+from batchstore.torch._deferred_zero_grad import DeferredZeroGrad
 from batchstore.torch._fork import ForkOwnership
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
-from batchstore.torch._matrix import TableMatrix
-from batchstore.torch._raw_copy import RawCopies
-from batchstore.torch._replica import Replica, fetch_changes
-from batchstore.torch._version import (
-    disable_compilation,
-    forbid_data_access,
-    forbid_data_assignment,
-    is_in_torch_save,
-)
-from batchstore.torch._view import TableView
+from batchstore.torch._options import SaveRows
+from batchstore.torch._snapshots import drop_unreferenced_snapshots, is_reference
+from batchstore.torch._version import disable_compilation, forbid_data_access, forbid_data_assignment
 
 _GRAD = torch.Tensor.grad
 _REQUIRES_GRAD = torch.Tensor.requires_grad
@@ -38,17 +33,36 @@ _REQUIRES_GRAD = torch.Tensor.requires_grad
 _weights: "weakref.WeakValueDictionary[int, TableWeight]" = weakref.WeakValueDictionary()
 
 
+class _OpaqueView(torch.Tensor):
+    """torch finds the node that accumulates a weight's gradient through weight.view_as(weight)."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    def __new__(cls, weight: "TableWeight") -> Any:
+        view = torch.Tensor._make_wrapper_subclass(
+            cls, weight.shape, dtype=weight.dtype, device=weight.device
+        )
+        forbid_data_access(view, "a view of a TableWeight has no memory")
+        view.table = weight.table
+        return view
+
+    @classmethod
+    def __torch_dispatch__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
+        view = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
+        raise TableWeight.make_error(view, str(func))
+
+
 class TableWeight(torch.nn.Parameter):
     """Has the shape, dtype, device and sparse gradient of a local weight, but no elements.
 
-    Any operation on its elements raises UnsupportedOperationError. detach() reads them, and `table` reads
+    Any operation on its elements raises UnsupportedOperationError. detach() copies them, and `table` reads
     and writes them. The shape stays the same if the table grows.
     """
 
     def __new__(
         cls,
         table: Table,
-        save_rows: bool | None,
+        save_rows: SaveRows,
         shape: tuple[int, ...],
         dtype: torch.dtype,
         device: torch.device,
@@ -59,46 +73,41 @@ class TableWeight(torch.nn.Parameter):
                 cls, shape, dtype=dtype, device=device, requires_grad=requires_grad
             )
 
-    def __init__(self, table: Table, save_rows: bool | None, *_: object) -> None:
+    def __init__(self, table: Table, save_rows: SaveRows, *_: object) -> None:
         forbid_data_access(self, "a TableWeight has no memory; assign its detach().clone() to .data")
         self.table = table
         self._initial_save_rows = save_rows
         self.modules: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self.is_trainable = self.requires_grad  # For compiled code, which cannot read requires_grad.
-        self._was_trainable, self._has_pickled_handle = self.is_trainable, False
+        self._was_trainable = self.is_trainable
+        self._is_written = False  # By a step or a load in this process.
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
         self.deferred_zero_grad: DeferredZeroGrad | None = None  # Set if a torch optimizer was given it.
-        self.prefetched_lookups = get_observers(
-            ANY_TABLE if table._follows_name else table._get_observed_id()
-        )
-        self.raw_copies = RawCopies(table)
-        self.stepped_ids: dict[str, NDArray[np.int64]] = {}  # Of the last step, by the kind of its optimizer.
+        self.observers = get_observers(ANY_TABLE if table._follows_name else table._get_observed_id())
+        self.load_barrier = create_load_barrier(table)
+        self._copy_monitor = CopyMonitor(self.load_barrier.description)
+        self._last_tied_entry: tuple[object, str, int] = None, "", 0  # Its load, key and checksum.
+        self.state_write_counts: Counter[str] = Counter()  # Of steps and loads, by the kind of optimizer.
         self.parallel_model: weakref.ref[Any] | None = None  # The DistributedDataParallel that averages it.
         self.collective_counts = CollectiveCounts()
-        self.replica = Replica(table.creation_id)
         self.ownership = ForkOwnership()
-        self.broadcast_names: set[str] | None = None  # The ignored names of the last state broadcast.
-        self.replacement = threading.Event()  # That of new views. See TableMatrix.
-        self._pending_replacements: list[threading.Event] = []
         _weights[id(self)] = self
 
     def __repr__(self) -> str:
         return f"TableWeight({self.table!r}, device='{self.device}', requires_grad={self.requires_grad})"
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        if self.is_pickled_with_rows():
-            return torch.nn.Parameter, (self.detach().clone(), self.requires_grad)
-        if self.save_rows is not False:
-            if self._was_trainable:
-                raise self._make_pickle_error()
-            self._has_pickled_handle = True
-        return self.reduce_to_handle()
+        if self.save_rows is False:
+            return self.reduce_to_handle()
+        if self.save_rows == "snapshot" or not (self.save_rows or self._was_trainable):
+            raise self._make_pickle_error("a module", "save_rows=True to store the rows, or with ")
+        return torch.nn.Parameter, (self.read_rows(), self.requires_grad)
 
-    def _make_pickle_error(self) -> UnsupportedOperationError:
+    def _make_pickle_error(self, owner: str, alternative: str = "") -> UnsupportedOperationError:
         return UnsupportedOperationError(
-            f"the weight of table {self.table.name!r} cannot be both pickled and trainable: the pickle holds "
-            "only a handle, so training would change its rows. Save a checkpoint with state_dict() or "
-            "torch.save. To pickle the handle, set save_rows=False on the table's modules."
+            f"pickle and torch.save refuse {owner} of table {self.table.name!r} with "
+            f"save_rows={self.save_rows!r}. Save its state_dict(), or create the table's modules with "
+            f"{alternative}save_rows=False to store only the table's handle."
         )
 
     def reduce_to_handle(self) -> tuple[Any, ...]:
@@ -106,29 +115,17 @@ class TableWeight(torch.nn.Parameter):
         return _rebuild_weight, (self._was_trainable, self.table, self.save_rows, *tensor_options)
 
     @property
-    def save_rows(self) -> bool | None:
+    def save_rows(self) -> SaveRows:
         """Of the options of the modules that share this weight, the one that saves the most."""
         options = [module.save_rows for module in self.modules.values()]
-        return max(options, key=(False, None, True).index, default=self._initial_save_rows)
-
-    def is_pickled_with_rows(self) -> bool:
-        """torch.save writes a local weight, whereas other uses of pickle copy the table's handle."""
-        return self.save_rows is not False and is_in_torch_save()
+        return max(options, key=(False, "snapshot", None, True).index, default=self._initial_save_rows)
 
     def check_pickled_as_handle(self, owner: str) -> None:
-        if self.is_pickled_with_rows():
-            raise UnsupportedOperationError(
-                f"torch.save cannot save {owner} with the rows of table {self.table.name!r}; "
-                "save its state_dict(), or create the table's modules with save_rows=False"
-            )
+        if self.save_rows is not False:
+            raise self._make_pickle_error(owner)
 
     def __deepcopy__(self, memo: object) -> None:
         raise self.make_error("deepcopy")
-
-    @property
-    def is_leaf(self) -> bool:
-        leave_dense_optimizer(self)  # Optimizer.add_param_group checks this property.
-        return True
 
     @property
     def requires_grad(self) -> bool:
@@ -137,8 +134,6 @@ class TableWeight(torch.nn.Parameter):
     @requires_grad.setter
     @disable_compilation
     def requires_grad(self, requires_grad: bool) -> None:
-        if requires_grad and self._has_pickled_handle and self.save_rows is not False:
-            raise self._make_pickle_error()
         _REQUIRES_GRAD.__set__(self, requires_grad)
         self.is_trainable = requires_grad
         self._was_trainable |= requires_grad
@@ -176,13 +171,11 @@ class TableWeight(torch.nn.Parameter):
     @grad.setter
     @disable_compilation
     def grad(self, gradient: torch.Tensor | None) -> None:
-        if gradient is not None and gradient.is_sparse:
-            RowGradient.record_assignment(gradient)
         _GRAD.__set__(self, gradient)
         if self.has_gradient_rows():
             self.collective_counts.record_assignment()
             if self.deferred_zero_grad:
-                self.deferred_zero_grad.record_assignment()
+                self.deferred_zero_grad.keep_gradient()
 
     @grad.deleter
     def grad(self) -> None:
@@ -192,19 +185,67 @@ class TableWeight(torch.nn.Parameter):
         gradient = _GRAD.__get__(self)
         return gradient is not None and (not gradient.is_sparse or gradient._nnz() != 0)
 
-    def detach_views(self) -> None:
-        """A local weight would get new memory, so the existing views are valid only until the next write."""
-        self.detach_view(self.replacement)
-        self.replacement = threading.Event()
+    def check_copies(self, ids: NDArray[np.int64]) -> None:
+        """Precedes a lookup or a step of `ids`."""
+        self._copy_monitor.check_copies(ids)
 
-    def detach_view(self, replacement: threading.Event) -> None:
-        """The next step or write of the rows sets `replacement`."""
-        self._pending_replacements.append(replacement)
+    def _make_content(self, save_rows: SaveRows) -> TableContent:
+        """The entry of a weight that was never trainable needs no snapshot."""
+        widths, is_initial = {"weight": self.shape[1]}, not self._was_trainable and save_rows != "snapshot"
+        return TableContent(self.table, len(self), self.dtype, widths, save_rows, is_initial=is_initial)
 
-    def invalidate_detached_views(self) -> None:
-        replacements, self._pending_replacements = self._pending_replacements, []
-        for replacement in replacements:
-            replacement.set()
+    def _prepare_copy(self) -> None:
+        self.load_barrier.check_loaded()
+        self._copy_monitor.check_copies()
+
+    def read_rows(self) -> torch.Tensor:
+        """Returns a copy on the weight's device, which the program may change."""
+        self._prepare_copy()
+        return self._make_content(self.save_rows).read_matrices(["weight"])["weight"].to(self.device)
+
+    @disable_compilation
+    def detach(self) -> torch.Tensor:
+        """Returns a copy on the CPU. After a change of it, the weight's next use raises."""
+        self._prepare_copy()
+        self._copy_monitor.add_copy(
+            copy := self._make_content(self.save_rows).copy_matrices(["weight"])["weight"]
+        )
+        return copy.export_tensor()
+
+    def copy_entry(self, save_rows: SaveRows) -> torch.Tensor:
+        """Like detach, but may return a reference to a snapshot."""
+        self._prepare_copy()
+        self._copy_monitor.add_copy(copy := self._make_content(save_rows).copy_entries(["weight"])["weight"])
+        return copy.export_tensor()
+
+    def _check_tied_entry(self, key: str, entry: torch.Tensor, load_token: object) -> None:
+        """Tied local weights share one entry, whereas here the last copy would revert a change of another."""
+        if len(self.modules) < 2 or is_reference(entry):
+            return
+        token, other_key, checksum = self._last_tied_entry
+        self._last_tied_entry = load_token, key, compute_checksum(entry)
+        if token is load_token and checksum != self._last_tied_entry[2]:
+            raise UnsupportedOperationError(
+                f"{other_key} was loaded, but {key} has other rows for the same table {self.table.name!r}; "
+                "give both keys the same tensor"
+            )
+
+    def load_entry(self, prefix: str, entry: Any, load_token: object) -> None:
+        """`prefix` is that of the module in the state dict. `load_token` identifies the model's load."""
+        content = self._make_content(self.save_rows)
+        content.check_entries({"weight": entry}, prefix)
+        self._check_tied_entry(f"{prefix}weight", entry, load_token)
+        if not is_reference(entry) or entry[1]:
+            if self.requires_grad:
+                self.ownership.check_writer(self.table.name)
+                self._is_written = True
+            content.write_entries({"weight": entry}, is_frozen=not self.requires_grad)
+        elif self._is_written:
+            raise UnsupportedOperationError(
+                f"{prefix}weight was saved without its rows while table {self.table.name!r} was frozen, "
+                'so it cannot undo the training since. To save a frozen table, pass save_rows="snapshot".'
+            )
+        self._copy_monitor.accept_changes()
 
     def convert_to(self, dtype: torch.dtype, device: torch.device) -> None:
         """Like Module.to on a local parameter, keeps this object, to which optimizers may refer."""
@@ -217,7 +258,6 @@ class TableWeight(torch.nn.Parameter):
                 f"converted from {self.dtype} to {dtype} would stay rounded. Convert only the outputs, "
                 "or delete the module and create a new one."
             )
-        self.detach_views()
         self.ownership.is_shared = False
         gradient, self.grad = self.grad, None
         torch.Tensor.data.__set__(
@@ -238,32 +278,16 @@ class TableWeight(torch.nn.Parameter):
         """Returns what a backward pass gives autograd for this weight. `collective_count` is the lookup's."""
         if self.deferred_zero_grad:
             self.deferred_zero_grad.begin_backward(self)
-        if (gradient := _GRAD.__get__(self)) is not None:
-            gradient.is_coalesced_in_torch = False
         self.collective_counts.record_gradient(collective_count, self.has_gradient_rows())
         ids = ids.to(self.device, non_blocking=self.is_cuda, copy=True)
         return make_sparse_rows(ids, values.to(self.device, self.dtype), self.shape)
 
-    def record_write(self, ids: NDArray[np.int64]) -> None:
-        """Makes the prefetched inputs and raw copies of this table read `ids` again. Thread-safe."""
-        notify_observers(self.table._get_observed_id(), ids)
-
-    def join_group(self, group: Any) -> None:
-        """From now on, the ranks of `group` train this weight as replicas of one model."""
-        self.collective_counts.is_synchronous = True
-        self.reset_replica(group)
-
-    def reset_replica(self, group: Any) -> None:
-        """All ranks of `group` call it where they would adopt the rows of rank 0."""
-        previous, self.replica = self.replica, Replica(self.table.creation_id)
-        self.replica.join_group(group, previous)
-
-    def has_synchronous_trainer(self) -> bool:
-        """Whether it has joined a group, and a DistributedDataParallel or a group's optimizer holds it."""
-        has_model = self.parallel_model is not None and self.parallel_model() is not None
-        has_optimizer = any(getattr(each, "_process_group", None) for each in self.optimizers)
-        has_joined = self.collective_counts.is_synchronous and self.replica.log is not None
-        return has_joined and (has_model or has_optimizer)
+    def record_step(self, ids: NDArray[np.int64]) -> None:
+        self._is_written = True
+        notify_observers(self.table._get_observed_id(), ids)  # Other ranks have written some of them.
+        if self.deferred_zero_grad:
+            self.deferred_zero_grad.end_step(self)
+        self.collective_counts.record_step()
 
     def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(
@@ -277,9 +301,8 @@ class TableWeight(torch.nn.Parameter):
     def __torch_dispatch__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         weight = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
         aten = torch.ops.aten
-        # weight.view_as(weight) is how torch finds the node that accumulates the gradient.
         if func is aten.detach.default or (func is aten.view.default and tuple(args[1]) == weight.shape):
-            return TableView(TableMatrix(weight, is_writable=False), weight.device)
+            return _OpaqueView(weight)
         if func is aten.zeros_like.default:  # The gradient of the step that initializes an optimizer's state.
             values = torch.empty(0, weight.shape[1], dtype=weight.dtype, device=weight.device)
             return make_sparse_rows(values[:, 0].long(), values, weight.shape)
@@ -294,14 +317,7 @@ def _rebuild_weight(was_trainable: bool, *arguments: Any) -> TableWeight:
 
 # multiprocessing shares a local weight's memory with the other process, which a handle matches.
 ForkingPickler.register(TableWeight, lambda weight: weight.share_memory_().reduce_to_handle())
-forbid_data_assignment((TableWeight, TableView))
-
-
-def check_replicas(weights: Sequence[TableWeight]) -> None:
-    fetch_changes(weight.replica for weight in weights if weight._was_trainable)
-    for weight in weights:
-        if weight.replica.has_changes():
-            weight.replica.check_rows(TableMatrix(weight, is_writable=False))
+forbid_data_assignment((TableWeight, _OpaqueView))
 
 
 def _find_trainable_weight(table: Table) -> TableWeight | None:
@@ -314,7 +330,7 @@ def _find_trainable_weight(table: Table) -> TableWeight | None:
     return None
 
 
-def open_weight(table: Table, save_rows: bool | None, requires_grad: bool) -> TableWeight:
+def open_weight(table: Table, save_rows: SaveRows, requires_grad: bool) -> TableWeight:
     """A trainer, which is a client, has one trainable weight per table. Each frozen module has its own."""
     if requires_grad and _find_trainable_weight(table) is not None:
         gc.collect()  # An unreachable model must not pass on its gradient, hooks, dtype or device.
@@ -328,3 +344,14 @@ def open_weight(table: Table, save_rows: bool | None, requires_grad: bool) -> Ta
 def list_dense_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:
     """Returns model.parameters() without the weights of tables."""
     return [parameter for parameter in model.parameters() if not isinstance(parameter, TableWeight)]
+
+
+def drop_snapshots(model: torch.nn.Module, *, keep: list[Mapping[Any, Any]]) -> list[str]:
+    """Drops the snapshots that state_dict() has taken of the model's tables, and returns their names.
+
+    Keeps those to which the state dicts in `keep` refer, at any depth.
+    """
+    if not isinstance(keep, list | tuple) or not all(isinstance(each, Mapping) for each in keep):
+        raise ArgumentTypeError(f"keep has type {type(keep).__name__}; expected a list of only state dicts")
+    weights = [parameter for parameter in model.parameters() if isinstance(parameter, TableWeight)]
+    return drop_unreferenced_snapshots([weight.table for weight in weights], keep)

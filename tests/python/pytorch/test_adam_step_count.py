@@ -1,4 +1,4 @@
-"""SparseAdam's step count in state dicts without rows, and in TorchRec's optimizer wrappers."""
+"""SparseAdam's step count in state dicts without rows, and after loads."""
 
 import copy
 
@@ -6,7 +6,6 @@ import pytest
 import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseAdam
-from support.torch_models import Model, compare_with_local_model, requires_torch_2, run_steps
 
 
 def step_row(module, optimizer, row_id=0):
@@ -52,16 +51,6 @@ def test_new_optimizer_refuses_a_lowered_step_without_saved_rows(create_table, i
     assert table.open_optimizer_state("adam").get([0, 1])[:, -1].tolist() == [3, 0]
 
 
-def test_wrapper_created_before_the_first_step_saves_the_step_count(table):
-    keyed = pytest.importorskip("torchrec.optim.keyed")
-    module = Embedding(table, freeze=False)
-    inner = keyed.KeyedOptimizerWrapper({"weight": module.weight}, SparseAdam)
-    optimizer = keyed.CombinedOptimizer([keyed.OptimizerWrapper(keyed.CombinedOptimizer([inner]))])
-    for _ in range(3):
-        step_row(module, optimizer)
-    assert optimizer.state_dict()["state"]["weight"]["step"] == 3
-
-
 def test_step_lowered_after_a_load_into_a_bfloat16_module_takes_effect(table):
     module = Embedding(table, freeze=False).bfloat16()
     optimizer = SparseAdam(module)
@@ -77,34 +66,8 @@ def test_initial_state_dict_does_not_show_later_steps(create_table):
     module = Embedding(table := create_table(), freeze=False)
     initial = (optimizer := SparseAdam(module)).state_dict()
     step_row(module, optimizer)
-    with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
-        copy.deepcopy(initial)
+    assert initial["state"][0]["step"] == 0
+    assert not initial["state"][0]["exp_avg"].any()
     for _ in range(2):
         optimizer.load_state_dict(initial)
     assert not table.open_optimizer_state("adam").get(0).any()
-
-
-@requires_torch_2
-def test_adam_takes_the_step_count_of_an_uncopied_state_dict(create_table):
-    def load_twice(model):
-        optimizer = model.make_optimizer("SparseAdam")
-        run_steps(model, optimizer)
-        optimizer.load_state_dict(saved := optimizer.state_dict())
-        run_steps(model, optimizer)
-        optimizer.load_state_dict(copy.deepcopy(saved))
-        return run_steps(model, optimizer)
-
-    compare_with_local_model(create_table(), load_twice)
-
-
-@pytest.mark.skipif(torch.__version__ >= "2", reason="later releases keep the loaded tensors")
-@pytest.mark.parametrize("optimizer_name", ["Adagrad", "SparseAdam"])
-def test_state_dict_that_torch_would_have_copied_does_not_follow_training(create_table, optimizer_name):
-    model = Model(Embedding(create_table(), freeze=False))
-    run_steps(model, optimizer := model.make_optimizer(optimizer_name))
-    optimizer.load_state_dict(saved := optimizer.state_dict())
-    optimizer.load_state_dict(saved)
-    run_steps(model, optimizer)
-    with pytest.raises(UnsupportedOperationError, match="outdated"):
-        optimizer.load_state_dict(saved)
-    optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))

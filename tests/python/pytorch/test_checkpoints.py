@@ -1,50 +1,24 @@
-"""State dicts, whose entries are views of the table, and the libraries that save and load them."""
+"""The libraries that save and load state dicts."""
 
 import copy
-import io
 import pickle
-from multiprocessing.reduction import ForkingPickler
 
-import batchstore
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseAdam
-from support.torch_models import ALL_IDS, IDS, Model, compare_with_local_model, requires_torch_2, run_steps
+from support.torch_models import (
+    ALL_IDS,
+    IDS,
+    Model,
+    compare_with_local_model,
+    requires_torch_2,
+    run_ranks,
+    run_steps,
+)
 from torch.testing import assert_close
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
-
-
-def save_and_load(state_dict):
-    torch.save(state_dict, file := io.BytesIO())
-    return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
-
-
-def test_state_dict_follows_training_and_its_copies_do_not(table):
-    def train_model(model):
-        optimizer, state_dict = model.make_optimizer("Adagrad"), dict(model.state_dict())
-        entry, state = state_dict["embedding.weight"], optimizer.state_dict()["state"][0]
-        copies = [copy.deepcopy(entry), save_and_load(entry), entry.clone(), entry.double(), entry[3] * 2]
-        assert {type(each) for each in copies} == {torch.Tensor}
-        run_steps(model, optimizer)
-        model.load_state_dict(state_dict)
-        return copies, entry.tolist(), entry[2:9:3, 1:].numpy(), state["sum"].clone(), int(state["step"])
-
-    compare_with_local_model(table, train_model)
-
-
-def test_in_place_operations_write_only_the_rows_that_they_change(table):
-    def edit_rows(model):
-        with torch.inference_mode():
-            entry = model.state_dict()["embedding.weight"]
-            entry[5:7].copy_(torch.ones(4))
-            entry[[90, 20], 1] *= 2
-            torch.add(entry[0], 1, out=entry.narrow(0, 8, 1)[0])
-            entry[:0].zero_()
-
-    compare_with_local_model(table, edit_rows)
-    assert table.get_versioned(ALL_IDS).written.nonzero()[0].tolist() == [5, 6, 8, 20, 90]
 
 
 @requires_torch_2
@@ -76,15 +50,6 @@ def test_distributed_checkpoint_restores_rows_and_state(table, tmp_path, name, i
     compare_with_local_model(table, train_model)
 
 
-def test_safetensors_saves_the_present_rows(table):
-    safetensors = pytest.importorskip("safetensors.torch")
-    model = Model(Embedding(table, freeze=False))
-    state_dict = model.state_dict()
-    for _ in range(2):
-        assert_close(safetensors.load(safetensors.save(state_dict))["embedding.weight"], table.get(ALL_IDS))
-        run_steps(model, model.make_optimizer())
-
-
 @requires_torch_2
 def test_averaged_model_matches_torch(table):
     def train_model(model):
@@ -101,17 +66,20 @@ def test_averaged_model_matches_torch(table):
     compare_with_local_model(table, train_model)
 
 
+def train_in_worker(_, table, optimizer_type):
+    run_steps(model := Model(Embedding(table, freeze=False)), optimizer_type(model))
+
+
 @pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
 def test_moving_an_optimizer_keeps_the_steps_of_other_trainers(table, optimizer_type):
     """Accelerator.prepare moves the tensors of state_dict() to its device, and loads them."""
-    optimizer = optimizer_type(Embedding(table, freeze=False))
+    optimizer = optimizer_type(Embedding(table, freeze=False), continue_state=True)
     state_dict = optimizer.state_dict()
     state = state_dict["state"][0]
     state_dict["state"][0] = {
         name: value if name == "step" else value.to("cpu") for name, value in state.items()
     }
-    other_model = Model(Embedding(pickle.loads(pickle.dumps(table)), freeze=False))
-    run_steps(other_model, optimizer_type(other_model))
+    torch.multiprocessing.spawn(train_in_worker, (table, optimizer_type))
     expected = table.open_optimizer_state(optimizer.kind).get(ALL_IDS)
     optimizer.load_state_dict(state_dict)
     assert expected.any()
@@ -148,9 +116,8 @@ def test_frozen_module_never_writes_a_state_dict(table):
     module.load_state_dict(state_dict)
     module.load_state_dict({})
     state_dict["weight"][7] += 1
-    for write_rows in (lambda: module.load_state_dict(state_dict), module.state_dict()["weight"][7].zero_):
-        with pytest.raises(UnsupportedOperationError, match="row 7"):
-            write_rows()
+    with pytest.raises(UnsupportedOperationError, match="row 7"):
+        module.load_state_dict(state_dict)
     module.requires_grad_()
     for invalid_dict, message in (({}, "Missing key"), ({"weight": torch.ones(99, 4)}, "size mismatch")):
         with pytest.raises(RuntimeError, match=message):
@@ -160,18 +127,91 @@ def test_frozen_module_never_writes_a_state_dict(table):
     assert table.get_versioned(ALL_IDS).written.nonzero()[0].tolist() == [7]
 
 
-@pytest.mark.parametrize("options", [{"rows": 2**36, "dim": 1024}, {"unwritten_rows": "error"}])
-def test_table_that_cannot_be_copied_is_never_saved_incompletely(create_table, options):
-    table = create_table(**options)
-    frozen_dict = save_and_load(Embedding(table).state_dict())
-    Embedding(table).load_state_dict(frozen_dict)
-    with pytest.raises(UnsupportedOperationError, match="saved without its rows"):
-        Embedding(create_table(**options)).load_state_dict(frozen_dict)
-    module = Embedding(table, freeze=False)
-    optimizer = Adagrad(module)
-    optimizer.load_state_dict(optimizer.state_dict())
-    pickle.loads(ForkingPickler.dumps(optimizer))
-    for copy_rows in (lambda: save_and_load(module.state_dict()), lambda: copy.deepcopy(Embedding(table))):
-        with pytest.raises(batchstore.UnsupportedOperationError, match="save_rows=False"):
-            copy_rows()
-    assert not Embedding(table, freeze=False, save_rows=False).state_dict()
+@requires_torch_2
+@pytest.mark.parametrize("options", [{}, {"async_checkpointer_type": "process"}], ids=["thread", "process"])
+def test_async_save_stores_the_rows(create_table, tmp_path, options):
+    run_ranks(tmp_path, check_async_save, create_table(), tmp_path / "checkpoint", options)
+
+
+def check_async_save(rank, table, directory, options):
+    from torch.distributed import checkpoint
+
+    options = {
+        name: checkpoint.state_dict_saver.AsyncCheckpointerType(value) for name, value in options.items()
+    }
+    rows, module = torch.arange(400.0).view(100, 4), Embedding(table, freeze=False)
+    module.load_state_dict({"weight": rows})
+    future = checkpoint.async_save(module.state_dict(), checkpoint_id=directory, **options)
+    module.load_state_dict({"weight": -rows})
+    future.result()
+    checkpoint.load(state_dict := module.state_dict(), checkpoint_id=directory)
+    module.load_state_dict(state_dict)
+    assert torch.equal(module(ALL_IDS), rows)
+
+
+@requires_torch_2
+def test_async_save_refuses_a_weight_without_elements(table, tmp_path):
+    from torch.distributed import checkpoint
+
+    state_dict = Embedding(table).state_dict(keep_vars=True)
+    with pytest.raises(
+        (RuntimeError, checkpoint.CheckpointException), match=r"TableWeight|needs the elements"
+    ):
+        checkpoint.async_save(state_dict, checkpoint_id=tmp_path, no_dist=True).result()
+
+
+def save_through_distributed_checkpoint(model, optimizer, directory):
+    from torch.distributed import checkpoint
+
+    checkpoint.async_save({"model": model, "optimizer": optimizer}, checkpoint_id=directory).result()
+
+
+def load_through_distributed_checkpoint(model, optimizer, directory):
+    torch.distributed.checkpoint.load({"model": model, "optimizer": optimizer}, checkpoint_id=directory)
+
+
+def save_through_safetensors(model, optimizer, directory):
+    import safetensors.torch
+
+    if torch.distributed.get_rank() == 0:
+        safetensors.torch.save_model(model, directory / "model.safetensors")
+        torch.save(optimizer.state_dict(), directory / "optimizer.pt")
+    torch.distributed.barrier()
+
+
+def load_through_safetensors(model, optimizer, directory):
+    import safetensors.torch
+
+    safetensors.torch.load_model(model, directory / "model.safetensors")
+    optimizer.load_state_dict(torch.load(directory / "optimizer.pt"))
+
+
+def check_resumption(rank, tables, directory, save_rows):
+    """A new model resumes while the table has the rows and state of later steps."""
+    formats = [
+        (save_through_distributed_checkpoint, load_through_distributed_checkpoint),
+        (save_through_safetensors, load_through_safetensors),
+    ]
+
+    def create_trainer(table):
+        model = Model(Embedding(pickle.loads(pickle.dumps(table)), freeze=False, save_rows=save_rows))
+        return torch.nn.parallel.DistributedDataParallel(model), model.make_optimizer("SparseAdam")
+
+    def train_model(model, optimizer):
+        return run_steps(lambda ids: model(ids + rank), optimizer), model.module.embedding.table.get(ALL_IDS)
+
+    for table, (save_checkpoint, load_checkpoint) in zip(tables, formats, strict=True):
+        train_model(*(trainer := create_trainer(table)))
+        save_checkpoint(*trainer, directory)
+        expected = train_model(*trainer)
+        for resumed_trainer in (trainer, create_trainer(table)):
+            load_checkpoint(*resumed_trainer, directory)
+            assert_close(train_model(*resumed_trainer), expected, rtol=0, atol=0)
+
+
+@requires_torch_2
+@pytest.mark.parametrize("save_rows", [None, "snapshot"])
+def test_two_ranks_resume_with_identical_rows(create_table, tmp_path, save_rows):
+    pytest.importorskip("safetensors")
+    tables = [create_table(unwritten_rows="random", initial_scale=1) for _ in range(2)]
+    run_ranks(tmp_path, check_resumption, tables, tmp_path, save_rows)

@@ -60,7 +60,6 @@ def test_checkpoint_of_a_model_on_the_gpu_restores_it(table):
         run_steps(lambda ids: model(ids.cuda()), optimizer)
         model.load_state_dict(saved[0])
         optimizer.load_state_dict(saved[1])
-        model.state_dict()["embedding.weight"][3].mul_(2)
         return host_rows, run_steps(lambda ids: model(ids.cuda()), optimizer)
 
     compare_with_local_model(table, train_model)

@@ -131,8 +131,6 @@ def check_ranks_without_a_wrapper(table):
     distributed.all_reduce(model[0].weight.grad)
     with pytest.raises(batchstore.UnsupportedOperationError, match="process_group="):
         optimizer.step()
-    with pytest.raises(batchstore.UnsupportedOperationError, match="each rank would apply"):
-        model.state_dict()["0.weight"].mul_(2)
     SparseSGD(model, lr=1, process_group=False).step()
 
     model.zero_grad()

@@ -25,6 +25,8 @@ from support.torch_models import (
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
+requires_tracing = pytest.mark.skipif(torch.__version__ >= "2.16", reason="torch.jit.trace was removed")
+
 
 def discard_nan_batches(model):
     optimizer = model.make_optimizer()
@@ -264,7 +266,8 @@ def test_modules_of_one_table_share_a_weight(table):
     "operation",
     [
         lambda model, weight: torch.optim.SGD(model.parameters(), lr=0.1).step(),
-        lambda model, weight: weight.data.add_(weight.grad, alpha=-0.1),
+        lambda model, weight: (weight.data.add_(weight.grad, alpha=-0.1), model(IDS)),
+        lambda model, weight: torch.detach(weight).zero_(),
         lambda model, weight: torch.nn.init.normal_(weight),
         lambda model, weight: setattr(weight, "data", torch.zeros(100, 4)),
         lambda model, weight: setattr(model.embedding, "weight", torch.nn.Parameter(torch.zeros(100, 4))),
@@ -272,18 +275,19 @@ def test_modules_of_one_table_share_a_weight(table):
         lambda model, weight: sum(parameter.square().sum() for parameter in model.parameters()),
         lambda model, weight: weight[IDS],
         lambda model, weight: copy.deepcopy((model, SparseSGD(model))),
-        lambda model, weight: setattr(model.state_dict()["embedding.weight"], "data", torch.zeros(100, 4)),
         lambda model, weight: model.load_state_dict(
             pickle.loads(ForkingPickler.dumps(model.state_dict(keep_vars=True)))
         ),
         lambda model, weight: weight.view_as(weight).sum(),
         lambda model, weight: setattr(model.embedding, "max_norm", 1.0),
         lambda model, weight: model.embedding.reset_parameters(),
-        lambda model, weight: torch._foreach_mul_(model.state_dict()["embedding.weight"].chunk(2, dim=1), 2),
         lambda model, weight: batchstore.torch.Adagrad([{"params": model, "initial_accumulator_value": 1}]),
         lambda model, weight: copy.deepcopy(weight),
-        lambda model, weight: torch.jit.trace(model, IDS),
-        lambda model, weight: torch.jit.trace(lambda ids: weight.table.get(ids), IDS),
+        pytest.param(lambda model, weight: torch.jit.trace(model, IDS), marks=requires_tracing),
+        pytest.param(
+            lambda model, weight: torch.jit.trace(lambda ids: weight.table.get(ids), IDS),
+            marks=requires_tracing,
+        ),
         lambda model, weight: make_fx(lambda ids: model.embedding.table.get(ids))(IDS),
     ],
 )

@@ -26,3 +26,19 @@ def test_step_that_wrote_nothing_is_not_counted(create_table):
 @requires_torch_2
 def test_step_that_no_rank_wrote_is_not_counted(create_table, tmp_path):
     run_ranks(tmp_path, check_repeated_step, create_table(dtype="float16"))
+
+
+@pytest.mark.parametrize("save_rows", [None, False])
+def test_step_raises_after_a_restore_by_another_client_until_a_load(local_cluster, table, save_rows):
+    module = Embedding(table, freeze=False, save_rows=save_rows)
+    optimizer, saved, rows = SparseAdam(module, lr=1), module.state_dict(), table.get(0)
+    snapshot = table.create_snapshot(f"{table.name}-1")
+    module(torch.tensor([0])).sum().backward()
+    with local_cluster.connect(timeout=120) as other_client:
+        other_client.open_table(table.name).restore_snapshot(snapshot.name)
+    with pytest.raises(batchstore.StaleHandleError):
+        optimizer.step()
+    assert (table.get(0) == rows).all()
+    module.load_state_dict(saved)
+    optimizer.step()
+    assert table.get(0) == pytest.approx(rows - 1, abs=1e-4)

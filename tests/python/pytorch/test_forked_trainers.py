@@ -32,7 +32,7 @@ def check_private_weight(table):
         for write_table in (
             lambda: step_all_rows(module),
             lambda: module.load_state_dict({"weight": torch.ones(100, 4)}),
-            lambda: optimizer.state[module.weight]["sum"].fill_(1),
+            lambda: (optimizer.state[module.weight]["sum"].fill_(1), optimizer.step()),
         ):
             with pytest.raises(UnsupportedOperationError, match="share_memory"):
                 write_table()
@@ -54,16 +54,10 @@ def check_shared_weights(table):
         assert table.get(ALL_IDS).eq(-count).all()
 
 
-def check_indirectly_shared_weights(table):
-    functions = [
-        lambda module: module.weight.data.share_memory_(),
-        lambda module: module.state_dict()["weight"].share_memory_(),
-        ForkingPickler.dumps,
-    ]
-    for count, share_weight in enumerate(functions, 1):
-        share_weight(module := Embedding(table).requires_grad_())
-        run_in_forked_child(lambda module=module: step_all_rows(module))
-        assert table.get(ALL_IDS).eq(-count).all()
+def check_pickled_weight(table):
+    ForkingPickler.dumps(module := Embedding(table).requires_grad_())
+    run_in_forked_child(lambda: step_all_rows(module))
+    assert table.get(ALL_IDS).eq(-1).all()
 
 
 def check_weight_that_the_child_shares(table):
@@ -77,6 +71,13 @@ def check_weight_that_the_child_shares(table):
 
     run_in_forked_child(check_child)
     assert not table.get(ALL_IDS).any()
+
+
+def check_shared_optimizer(table):
+    module = Embedding(table, freeze=False).share_memory()
+    (optimizer := Adagrad(module)).share_memory()
+    run_in_forked_child(lambda: optimizer.step(lambda: module(ALL_IDS).sum().backward()))
+    assert (table.open_optimizer_state("adagrad").get(ALL_IDS) == 1).all()
 
 
 def check_module_of_the_child(table):
@@ -96,8 +97,9 @@ def run_check(_, check, *arguments):
     [
         check_private_weight,
         check_shared_weights,
-        check_indirectly_shared_weights,
+        check_pickled_weight,
         check_weight_that_the_child_shares,
+        check_shared_optimizer,
         check_module_of_the_child,
     ],
 )
@@ -126,13 +128,3 @@ def test_conversion_ends_the_sharing_of_a_weight(table):
     assert not module.weight.is_shared()
     assert module.share_memory().float().weight.is_shared()
     assert not module.double().weight.is_shared()
-
-
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="Adagrad has no share_memory")
-def test_adagrad_can_share_its_state(create_table):
-    Adagrad(Embedding(create_table(), freeze=False).share_memory()).share_memory()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weight records the sharing")
-def test_view_of_a_shared_weight_is_shared(table):
-    assert Embedding(table, freeze=False).share_memory().weight.data.is_shared()

@@ -1,13 +1,11 @@
-"""Prefetches across writes, second-order gradients, initializers, and loads on several ranks."""
-
-import copy
+"""Prefetches across writes, second-order gradients, initializers and options."""
 
 import batchstore
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, EmbeddingBag, SparseSGD
-from support.torch_models import ALL_IDS, IDS, compare_with_local_model, requires_torch_2, run_ranks
+from support.torch_models import IDS, compare_with_local_model, requires_torch_2
 from torch.testing import assert_close
 
 
@@ -75,25 +73,25 @@ def test_initializer_of_torch_modules_does_not_skip_a_table(table, name):
         (Embedding if name == "Embedding" else EmbeddingBag)(table, freeze=False).apply(initialize_module)
 
 
-def check_load_after_evaluation(rank, table):
+@pytest.mark.parametrize("value", [{"items"}, ["items"], {"items": False}, set(), "false", 2, 0.5])
+def test_boolean_options_refuse_other_values(table, value):
     module = Embedding(table, freeze=False)
-    model = torch.nn.parallel.DistributedDataParallel(module)
-    saved = copy.deepcopy(model.state_dict())
-    model(ALL_IDS).sum().backward()
-    SparseSGD(model, lr=1).step()
-    for _ in range(2):  # After a step, and after a lookup.
-        with pytest.raises(UnsupportedOperationError, match="barrier"):
-            model.load_state_dict(saved)
-        torch.distributed.barrier()
-        assert module(prefetched := module.prefetch(ALL_IDS)).eq(-1).all()
-    del model  # It would make each load wait for the other rank.
-    for loading_rank in range(2):
-        torch.distributed.barrier()
-        if rank == loading_rank:
-            module.load_state_dict({"weight": saved["module.weight"]})
-    assert not module(prefetched).any()
-
-
-@requires_torch_2
-def test_rank_does_not_load_while_another_may_evaluate(create_table, tmp_path):
-    run_ranks(tmp_path, check_load_after_evaluation, create_table())
+    calls = {
+        "freeze": [Embedding, EmbeddingBag, lambda _, freeze: setattr(module, "freeze", freeze)],
+        "save_rows": [Embedding, lambda _, save_rows: setattr(module, "save_rows", save_rows)],
+        "include_last_offset": [EmbeddingBag],
+    }
+    for name in (
+        "maximize",
+        "asynchronous",
+        "stochastic_rounding",
+        "continue_state",
+        "single_trainer",
+        "process_group",
+    ):
+        calls[name] = [lambda _, **options: batchstore.torch.SparseAdam(module, **options)]
+    for name, functions in calls.items():
+        for function in functions:
+            with pytest.raises(batchstore.ArgumentTypeError, match=f"{name} is .*; expected"):
+                function(table, **{name: value})
+    assert not module.freeze

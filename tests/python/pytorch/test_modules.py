@@ -67,7 +67,7 @@ def test_half_precision_tables_train(create_table, dtype):
 
 
 def test_frozen_module_pickles_and_has_no_gradient(table):
-    module = pickle.loads(pickle.dumps(Embedding(table)))
+    module = pickle.loads(pickle.dumps(Embedding(table, save_rows=False)))
     assert_close(module(IDS), table.get(IDS))
     assert not module(IDS).requires_grad
     assert module(IDS[:0]).shape == (0, 3, 4)

@@ -8,6 +8,8 @@ from batchstore import UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseAdam
 from support.torch_models import ALL_IDS, compare_with_local_model, run_steps
 
+FIRST_NAMES = {Adagrad: "sum", SparseAdam: "exp_avg"}
+
 for_each_type = pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
 
 
@@ -64,17 +66,17 @@ def test_new_state_of_a_frozen_module_does_not_reset_only_the_step(table, optimi
 
 
 @for_each_type
-def test_state_dict_from_before_a_drop_raises(table, optimizer_type):
+def test_state_dict_from_before_a_drop_restores_the_state(table, optimizer_type):
     module = Embedding(table, freeze=False)
     step_all_rows(module, optimizer := optimizer_type(module))
-    saved, name = optimizer.state_dict(), optimizer.state_names[0]
+    saved, name = optimizer.state_dict(), FIRST_NAMES[optimizer_type]
     table.drop_optimizer_state(optimizer.kind)
     assert not optimizer.state[module.weight][name].any()
     step_all_rows(module, optimizer)
     assert optimizer.state_dict()["state"][0][name].all()
-    for use_state_dict in (optimizer.load_state_dict, copy.deepcopy):
-        with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
-            use_state_dict(saved)
+    step_all_rows(module, optimizer)
+    optimizer.load_state_dict(saved)
+    assert torch.equal(optimizer.state[module.weight][name], saved["state"][0][name])
 
 
 @for_each_type
@@ -89,21 +91,14 @@ def test_cleared_optimizer_steps_after_a_drop(create_table, optimizer_type):
     assert table.get(0)[0] == pytest.approx(-2, abs=1e-4)
 
 
-def test_scaled_entry_of_a_new_optimizer_does_not_adopt_the_stored_state(table):
-    module = Embedding(table, freeze=False)
-    step_all_rows(module, Adagrad(module))
-    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
-        Adagrad(module).state[module.weight]["sum"].mul_(0.5)
-    assert (table.open_optimizer_state("adagrad").get(ALL_IDS) == 1).all()
-
-
 @for_each_type
 def test_partial_write_of_a_second_optimizer_supersedes_the_first(create_table, optimizer_type):
     module = Embedding(create_table(), freeze=False)
     module(ALL_IDS[:4]).sum().backward()
     (first := optimizer_type(module)).step()
     second = optimizer_type(module)
-    second.state[module.weight][first.state_names[0]].zero_()
+    second.state[module.weight][FIRST_NAMES[optimizer_type]].zero_()
+    second.step()
     with pytest.raises(UnsupportedOperationError, match="another optimizer"):
         first.step()
 
@@ -140,21 +135,11 @@ def test_step_of_entries_from_before_several_drops_follows_training(table):
     compare_with_local_model(table, train_model)
 
 
-@for_each_type
-def test_unused_optimizers_do_not_adopt_the_state_that_another_loads_in_place(create_table, optimizer_type):
-    module = Embedding(create_table(), freeze=False)
-    _optimizers = [optimizer_type(module) for _ in range(2)]
-    first, second = module.weight.optimizers  # In the order in which a write notifies them.
-    step_all_rows(module, first)
-    first.state[module.weight][first.state_names[0]].copy_(torch.full((100, 4), 2.0))
-    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
-        second.step()
-
-
 def test_unused_optimizer_does_not_adopt_a_row_that_another_has_written(create_table):
     module = Embedding(create_table(), freeze=False)
     first, second = Adagrad(module), Adagrad(module)
     first.state[module.weight]["sum"][5].fill_(3)
+    first.step()
     module(ALL_IDS[:1]).sum().backward()
     second.step()
     with pytest.raises(UnsupportedOperationError, match="another optimizer"):
@@ -189,3 +174,34 @@ def test_step_and_unchanged_sums_that_are_loaded_in_place_resume_the_state(creat
     state["step"] = 1
     optimizer.step()
     torch.testing.assert_close(table.get(ALL_IDS), torch.full((100, 4), -1 - 0.5**0.5))
+
+
+@pytest.mark.parametrize("name", ["Adagrad", "SparseAdam"])
+def test_edited_entry_of_a_new_optimizer_does_not_adopt_the_stored_state(table, name):
+    def train_model(model):
+        run_steps(model, model.make_optimizer(name))
+        optimizer = model.make_optimizer(name)
+        if state := optimizer.state.get(model.embedding.weight):
+            state["sum" if name == "Adagrad" else "exp_avg"].mul_(0.5)
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(table, train_model)
+
+
+def test_sums_that_were_copied_to_a_second_optimizer_are_independent(create_table):
+    module = Embedding(table := create_table(), freeze=False)
+    first, second = Adagrad(module, lr=1), Adagrad(module, lr=1)
+    step_all_rows(module, first)
+    second.state[module.weight]["sum"].copy_(first.state[module.weight]["sum"])
+    first.state[module.weight]["sum"].zero_()
+    second.step()
+    assert table.get(0)[0] == pytest.approx(-1 - 0.5**0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=UnsupportedOperationError, reason="state_dict may also precede a save")
+def test_superseded_optimizer_can_be_loaded_in_place(create_table):
+    module = Embedding(create_table(), freeze=False)
+    step_all_rows(module, first := Adagrad(module))
+    (second := Adagrad(module)).load_state_dict(saved := first.state_dict())
+    second.step()
+    first.state_dict()["state"][0]["sum"].copy_(saved["state"][0]["sum"])

@@ -29,35 +29,6 @@ def open_module_on_new_client(table):
     return Embedding(pickle.loads(pickle.dumps(table)), freeze=False)
 
 
-def check_fused_optimizer(rank, table):
-    import torchrec
-    from batchstore.torch import EmbeddingBagCollection
-    from torch.distributed.optim import _apply_optimizer_in_backward
-
-    collection = EmbeddingBagCollection(
-        {"a": table}, [torchrec.EmbeddingBagConfig(100, 4, "a")], freeze=False
-    )
-    _apply_optimizer_in_backward(RowWiseAdagrad, collection.parameters(), {"lr": 1})
-    model = torchrec.distributed.DistributedModelParallel(torch.nn.Sequential(collection))
-    features = torchrec.KeyedJaggedTensor.from_lengths_sync(["a"], torch.tensor([0]), torch.tensor([1]))
-    for step in range(4):
-        if step == 1:
-            saved = copy.deepcopy((model.state_dict(), model.fused_optimizer.state_dict()))
-        elif step == 3:
-            torch.distributed.barrier()
-            model.load_state_dict(saved[0])
-            model.fused_optimizer.load_state_dict(saved[1])
-            model.fused_optimizer.param_groups[0]["lr"] = 2
-        model(features).values().sum().backward()
-        model.fused_optimizer.step()
-    assert table.get(0)[0] == pytest.approx(-1 - 2 * 0.5**0.5)
-
-
-def test_fused_optimizer_of_torchrec_restores_the_state(create_table, tmp_path):
-    pytest.importorskip("torchrec")
-    run_ranks(tmp_path, check_fused_optimizer, create_table())
-
-
 @pytest.mark.parametrize("is_in_place", [False, True])
 def test_adam_checkpoint_restores_the_step_counts_of_rows(create_table, is_in_place):
     """With a constant gradient, each step with the right bias correction moves a row by lr."""
@@ -96,7 +67,7 @@ def test_lowered_adam_step_count_takes_effect(table, is_resumed):
     compare_with_local_model(table, train_model)
 
 
-def test_lowered_adam_step_count_is_refused_without_views(table):
+def test_lowered_adam_step_count_is_refused_without_saved_rows(table):
     module = Embedding(table, freeze=False, save_rows=False)
     step_row(module, optimizer := SparseAdam(module))
     optimizer.state[module.weight]["step"] = 0
@@ -122,8 +93,9 @@ def test_distributed_checkpoint_restores_sums_under_another_initial_value(table,
 
 def test_sum_that_the_initial_value_would_absorb_is_refused(table):
     module = Embedding(table, freeze=False)
+    (optimizer := Adagrad(module, initial_accumulator_value=0.1)).state[module.weight]["sum"].fill_(1e-10)
     with pytest.raises(UnsupportedOperationError, match="initial_accumulator_value"):
-        Adagrad(module, initial_accumulator_value=0.1).state[module.weight]["sum"].fill_(1e-10)
+        optimizer.step()
     assert not table.open_optimizer_state("adagrad").get(ALL_IDS).any()
 
 
@@ -150,8 +122,7 @@ def test_second_optimizer_of_a_weight_must_choose_its_state(create_table, optimi
     module = Embedding(table := create_table(), freeze=False)
     step_row(module, first := optimizer_type(module, lr=1))
     with pytest.raises(UnsupportedOperationError, match="another optimizer"):
-        step_row(module, second := optimizer_type(module, lr=1), row_id=1)
-    assert not table.get(1).any()
+        step_row(module, second := optimizer_type(module, lr=1))
     second.load_state_dict(first.state_dict())
     step_row(module, second)
     step_row(module, optimizer_type(module, lr=1, continue_state=True))
@@ -265,11 +236,10 @@ def test_state_dict_from_before_a_load_does_not_show_the_loaded_state(table, opt
     first = copy.deepcopy(optimizer.state_dict())
     step_row(module, optimizer)
     second = optimizer.state_dict()
-    optimizer.load_state_dict(first)
-    for use_state_dict in (optimizer.load_state_dict, copy.deepcopy):
-        with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
-            use_state_dict(second)
-    torch.testing.assert_close(copy.deepcopy(optimizer.state_dict())["state"], first["state"])
+    expected_states = copy.deepcopy([first["state"], second["state"]])
+    for saved, expected in zip((first, second), expected_states, strict=True):
+        optimizer.load_state_dict(saved)
+        torch.testing.assert_close(optimizer.state_dict()["state"], expected)
 
 
 @pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])

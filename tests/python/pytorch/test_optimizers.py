@@ -81,13 +81,18 @@ def test_adam_counts_the_steps_of_all_trainers(local_cluster, create_table):
     assert modules[0].table.get(0).tolist() == pytest.approx([-0.4] * 4, abs=1e-5)
 
 
-@pytest.mark.parametrize("replace_state", [dict.clear, lambda state: state.update(sum=torch.ones(100, 4))])
+@pytest.mark.parametrize(
+    "replace_state",
+    [
+        lambda states, weight: states[weight].clear(),
+        lambda states, weight: states.update({weight: {"step": 3}}),
+    ],
+)
 def test_replaced_state_is_refused(table, replace_state):
     model = Model(Embedding(table, freeze=False))
     optimizer = Adagrad(model)
-    replace_state(optimizer.state[model.embedding.weight])
     with pytest.raises(batchstore.UnsupportedOperationError, match="was replaced"):
-        run_steps(model, optimizer)
+        run_steps(model, replace_state(optimizer.state, model.embedding.weight) or optimizer)
     assert not table.get_versioned(ALL_IDS).written.any()
 
 

@@ -63,7 +63,6 @@ class Program:
         self.dense_optimizer = torch.optim.AdamW(dense_module.parameters(), eps=1e-4, **options)
         self.scaler = torch.amp.GradScaler("cpu", init_scale=2**10) if IS_TORCH_2 else None
         self.restore_checkpoint, self.prefetched_input, self.snapshot_name = None, None, None
-        self.array = None
 
     def choose_ids(self):
         return torch.tensor([self.random.choices(range(ROW_COUNT), k=3) for _ in range(2)])
@@ -149,9 +148,11 @@ class Program:
 
     def run_state_dict_edit(self):
         self.model.requires_grad_()
-        entry, index = self.model.state_dict()["history.weight"], self.random.randrange(ROW_COUNT)
+        saved, index = self.model.state_dict(), self.random.randrange(ROW_COUNT)
+        entry = saved["item.weight"] = saved["history.weight"]
         self.random.choice([entry, entry[index], entry[index:, 1], entry.t()[:2]]).mul_(0.9).add_(0.01)
         entry[[index, 0]] = 0.5
+        self.model.load_state_dict(saved)
 
     def run_state_dict_round_trip(self):
         for owner in (self.model, *self.list_optimizers()):
@@ -204,7 +205,7 @@ class Program:
         serialize = pickle.dumps if self.is_local else ForkingPickler.dumps
         parts = pickle.loads(serialize((self.model, self.sparse_optimizer, self.dense_optimizer)))
         self.model, self.sparse_optimizer, self.dense_optimizer = parts
-        self.weight, self.prefetched_input, self.array = self.model.item.weight, None, None
+        self.weight, self.prefetched_input = self.model.item.weight, None
         if not self.is_local:
             self.table = self.weight.table
 
@@ -224,17 +225,16 @@ class Program:
         else:
             self.table.put(ids, rows.expand(len(ids), DIM))
 
-    def run_raw_access(self):
-        self.model.requires_grad_()
-        entry = self.model.state_dict()["item.weight"]
-        entry.data_ptr()
-        self.run_direct_write()
-        entry.view(torch.int32)[self.random.randrange(ROW_COUNT), 2:4] = 0
-        return (
-            torch.empty(0, dtype=entry.dtype)
-            .set_(entry.untyped_storage() if IS_TORCH_2 else entry.storage())
-            .clone()
-        )
+    def run_unloaded_edit(self):
+        entry = self.random.choice(
+            [lambda: self.weight.data, lambda: self.model.state_dict()["item.weight"]]
+        )()
+        memory = self.random.choice([lambda: entry, lambda: entry.data, entry.numpy])()
+        index = self.random.randrange(ROW_COUNT)
+        if not self.is_local:
+            memory[index] += 1
+            with pytest.raises(batchstore.UnsupportedOperationError, match="changed in place"):
+                self.model.history(ALL_IDS[None])
 
     def run_hooked_load(self):
         def reverse_rows(module, state_dict, *_):
@@ -272,20 +272,14 @@ class Program:
         saved = copy.deepcopy(self.sparse_optimizer.state_dict())
         if "sum" in saved["state"].get(0, {}):  # torch.distributed.checkpoint loads in place.
             self.sparse_optimizer = self.create_optimizer([self.weight], initial_accumulator_value=0.5)
-            if (entry := self.sparse_optimizer.state[self.weight].get("sum")) is not None:
+            if (entry := self.sparse_optimizer.state_dict()["state"][0].get("sum")) is not None:
                 saved["state"][0]["sum"] = entry.copy_(saved["state"][0]["sum"])
         else:
             self.sparse_optimizer = self.create_optimizer([self.weight])
         self.sparse_optimizer.load_state_dict(saved)
 
-    def run_array_export(self):
-        array = self.weight.detach()[self.random.randrange(ROW_COUNT) :].numpy()
-        self.array = self.random.choice([array, array, None])
-
     def run_pickled_checkpoint(self):
-        if not self.is_local:
-            with pytest.raises(batchstore.UnsupportedOperationError, match="pickled"):
-                pickle.dumps(self.model)
+        return pickle.loads(pickle.dumps(self.model)).item(ALL_IDS).detach()
 
     def compute_full_gradient(self):
         self.model.requires_grad_().zero_grad()
@@ -336,31 +330,20 @@ class Program:
             module, **{key: defaults[key] for key in defaults.keys() & {"initial_accumulator_value"}}
         )
 
-    def run_in_place_load_of_other_trainer(self):
+    def run_state_edit(self):
+        """The next step stores the change."""
         self.compute_full_gradient()
         self.sparse_optimizer.step()
-        module, optimizer = (
-            (self.model.item, self.sparse_optimizer) if self.is_local else self.create_other_trainer()
-        )
+        state = self.sparse_optimizer.state.get(self.weight, {})
         for name in ("sum", self.random.choice(["exp_avg", "exp_avg_sq"])):
-            if (entry := optimizer.state.get(module.weight, {}).get(name)) is not None:
-                entry.copy_(torch.full((DIM,), 0.5 + self.random.random()))
+            if name in state:
+                state[name][self.random.randrange(ROW_COUNT) :] = 0.5 + self.random.random()
 
     def run_coalesced_gradient_edit(self):
         self.compute_full_gradient()
-        for _ in range(self.random.randint(0, 2)):
-            gradient = self.weight.grad
-            self.weight.grad = self.random.choice([gradient.coalesce, gradient.clone, gradient.detach])()
-            if self.random.random() < 0.3:
-                self.model.item(self.choose_ids()).sum().backward()
-        self.weight.grad.coalesce().values().mul_(-1)
-
-    def run_view_copy(self):
-        view = self.weight.data
-        view = self.random.choice([view, view[0].expand(3, DIM), view[:, :2], view.t()])
-        duplicate = view.to("cpu", copy=True)
-        duplicate[0] = 7
-        return duplicate, duplicate.stride()
+        gradient = self.weight.grad.coalesce()
+        gradient.values().mul_(-1)
+        self.weight.grad = gradient
 
     def run_dtype_round_trip(self):
         """It uses a second weight, which stays in bfloat16 after the error."""
@@ -388,7 +371,6 @@ class Program:
         return {
             "gradient": None if gradient is None else gradient.to_dense(),
             "rows": self.weight.detach().clone() if self.is_local else self.table.get(ALL_IDS),
-            "array": self.array,
             "head": copy.deepcopy(dict(self.model.head.state_dict())),
         }
 

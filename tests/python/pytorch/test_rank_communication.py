@@ -189,7 +189,8 @@ def check_copy_of_a_wrapper(_, table):
 
 def check_unpickled_wrapper(rank, table):
     """It has no hook that averages the gradients, so a step would apply their sum."""
-    torch.save(DistributedDataParallel(Embedding(table, freeze=False, save_rows=False)), file := io.BytesIO())
+    model = torch.nn.Sequential(Embedding(table, freeze=False, save_rows=False), torch.nn.Linear(4, 1))
+    torch.save(DistributedDataParallel(model), file := io.BytesIO())
     file.seek(0)
     wrapper = torch.load(file, weights_only=False)
     (wrapper(ALL_IDS) * (rank + 1)).sum().backward()

@@ -8,7 +8,7 @@ import batchstore.torch
 import pytest
 import torch
 from support.local_cluster import REPOSITORY
-from support.torch_models import ALL_IDS, run_ranks
+from support.torch_models import ALL_IDS, Model, run_ranks, run_steps
 from torch.testing import assert_close
 
 torchrec = pytest.importorskip("torchrec")
@@ -168,3 +168,56 @@ def test_dlrm_example_resumes_like_an_uninterrupted_run(client, tmp_path, capsys
     assert run_example("resumed.pt", "--steps=4", "--pipeline")[0] == expected_loss
     for table, expected_table, ids in zip(tables, expected_tables, ids_by_table, strict=True):
         assert torch.equal(table.get(ids), expected_table.get(ids))
+
+
+def test_freeze_refuses_table_names(tables):
+    configs = [torchrec.EmbeddingBagConfig(100, 4, name) for name in tables]
+    with pytest.raises(batchstore.ArgumentTypeError, match=r"freeze is .*users.*; expected True or False"):
+        batchstore.torch.EmbeddingBagCollection(tables, configs, freeze={"users"})
+
+
+def check_fused_optimizer(rank, table, save_rows):
+    from torch.distributed.optim import _apply_optimizer_in_backward
+
+    configs = [torchrec.EmbeddingBagConfig(100, 4, "a")]
+    collection = batchstore.torch.EmbeddingBagCollection(
+        {"a": table}, configs, freeze=False, save_rows=save_rows
+    )
+    _apply_optimizer_in_backward(batchstore.torch.RowWiseAdagrad, collection.parameters(), {"lr": 1})
+    model = torchrec.distributed.DistributedModelParallel(torch.nn.Sequential(collection))
+    features = torchrec.KeyedJaggedTensor.from_lengths_sync(["a"], torch.tensor([0]), torch.tensor([1]))
+    for step in range(4):
+        if step == 1:
+            saved = model.state_dict(), model.fused_optimizer.state_dict()
+        elif step == 3:
+            model.load_state_dict(saved[0])
+            model.fused_optimizer.load_state_dict(saved[1])
+            model.fused_optimizer.param_groups[0]["lr"] = 2
+        model(features).values().sum().backward()
+        model.fused_optimizer.step()
+    assert table.get(0)[0] == pytest.approx(-1 - 2 * 0.5**0.5)
+
+
+@pytest.mark.parametrize("save_rows", [None, "snapshot"])
+def test_fused_optimizer_restores_the_state(create_table, tmp_path, save_rows):
+    run_ranks(tmp_path, check_fused_optimizer, create_table(), save_rows)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+@pytest.mark.parametrize("save_rows", [None, "snapshot"])
+def test_new_keyed_optimizer_resumes_from_a_distributed_checkpoint(table, tmp_path, save_rows):
+    from torch.distributed import checkpoint
+    from torchrec.optim import keyed
+
+    model = Model(batchstore.torch.Embedding(table, freeze=False, save_rows=save_rows))
+
+    def create_optimizer():
+        inner = keyed.KeyedOptimizerWrapper({"weight": model.embedding.weight}, batchstore.torch.SparseAdam)
+        return keyed.CombinedOptimizer([keyed.OptimizerWrapper(keyed.CombinedOptimizer([inner]))])
+
+    run_steps(model, optimizer := create_optimizer())
+    checkpoint.save({"model": model, "optimizer": optimizer}, checkpoint_id=tmp_path)
+    expected = run_steps(model, optimizer), table.get(ALL_IDS)
+    checkpoint.load({"model": model, "optimizer": (optimizer := create_optimizer())}, checkpoint_id=tmp_path)
+    assert optimizer.state_dict()["state"]["weight"]["step"] == 3
+    assert_close((run_steps(model, optimizer), table.get(ALL_IDS)), expected, rtol=0, atol=0)

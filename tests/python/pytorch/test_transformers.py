@@ -2,7 +2,6 @@
 
 import pytest
 import torch
-from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseSGD
 from support.torch_models import ALL_IDS, IDS
 from torch.testing import assert_close
@@ -27,9 +26,13 @@ def test_saved_model_loads_without_batchstore(table, tmp_path, model_name, is_ti
     assert_close(loaded_model(IDS)[0], model(IDS)[0])
 
 
-@pytest.mark.parametrize("freeze", [False, True])
-def test_saving_a_table_that_exceeds_the_memory_fails(create_table, tmp_path, freeze):
+def test_saved_model_refers_to_a_table_that_exceeds_the_memory(create_table, tmp_path):
     model = transformers.GPT2Model(transformers.GPT2Config(vocab_size=100, n_embd=1024, n_layer=0, n_head=1))
-    model.set_input_embeddings(Embedding(create_table(2**36, 1024), freeze=freeze))
-    with pytest.raises(UnsupportedOperationError, match="save_rows=False"):
+    model.set_input_embeddings(Embedding(table := create_table(2**36, 1024), freeze=False))
+    with pytest.warns(RuntimeWarning, match="refer to snapshots"):
         model.save_pretrained(tmp_path)
+    with pytest.raises(RuntimeError, match="mismatch"):
+        transformers.GPT2Model.from_pretrained(tmp_path)
+    table.put(2**35, torch.ones(1024))
+    pytest.importorskip("safetensors.torch").load_model(model, tmp_path / "model.safetensors")
+    assert not table.get(2**35).any()

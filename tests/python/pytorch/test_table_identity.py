@@ -1,13 +1,12 @@
-"""Views, prefetches and compiled lookups use the right table, dtype and moment."""
+"""State dicts, prefetches and compiled lookups use the right table."""
 
-import copy
 import io
 
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
-from batchstore.torch import Adagrad, Embedding
-from support.torch_models import ALL_IDS, IDS, compare_with_local_model, requires_torch_2, run_ranks
+from batchstore.torch import Embedding
+from support.torch_models import ALL_IDS, IDS, requires_torch_2
 
 
 def move_name(old_table, new_table):
@@ -39,35 +38,6 @@ def test_prefetched_input_of_a_followed_name_sees_a_rename(table, create_table):
     assert not serving(prefetched).any()
 
 
-def test_complex_view_matches_torch(table):
-    def rotate_rows(model):
-        numbers = torch.view_as_complex(model.state_dict()["embedding.weight"].view(100, 2, 2))
-        numbers[3:5].mul_(1j)
-        return numbers.abs(), numbers[7].imag.clone(), torch.view_as_real(numbers).clone()
-
-    compare_with_local_model(table, rotate_rows)
-    with pytest.raises(UnsupportedOperationError, match="conj"):
-        torch.view_as_complex(Embedding(table).weight.detach().view(100, 2, 2)).conj()
-
-
-def check_dependent_copies(rank, table):
-    module = Embedding(table, freeze=False)
-    for entry in (module.state_dict()["weight"], Adagrad(module).state[module.weight]["sum"]):
-        for view in (entry, entry[1]):
-            with pytest.raises(UnsupportedOperationError, match="barrier"):
-                view.copy_(view + 1)
-        rows = entry + 1
-        torch.distributed.barrier()
-        entry.copy_(rows)
-        torch.distributed.barrier()
-        assert entry.eq(1).all()
-
-
-@requires_torch_2
-def test_ranks_cannot_store_what_they_read_without_a_barrier(create_table, tmp_path):
-    run_ranks(tmp_path, check_dependent_copies, create_table())
-
-
 @requires_torch_2
 def test_compiled_functional_call_refuses_a_substituted_weight(table, create_table):
     student, teacher = Embedding(create_table(), freeze=False), Embedding(table, freeze=False)
@@ -82,17 +52,6 @@ def test_compiled_functional_call_refuses_a_substituted_weight(table, create_tab
             look_up_rows(teacher.weight)
     finally:
         torch.compiler.reset()
-
-
-def test_shallow_copy_of_an_entry_follows_the_table(table):
-    duplicate = copy.copy(Embedding(table).state_dict()["weight"])
-    table.put(0, [7] * 4)
-    assert duplicate[0].eq(7).all()
-
-
-def test_tensor_cannot_be_set_to_an_entry(table):
-    with pytest.raises(UnsupportedOperationError, match="set_"):
-        torch.empty(0).set_(Embedding(table).state_dict()["weight"])
 
 
 def test_load_keeps_the_sign_of_zero(create_table):
