@@ -47,6 +47,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} has no running standby with its leader's cluster.toml."
+      - alert: BatchstoreWitnessMissing
+        expr: batchstore_group_witnesses{state="missing"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader of group {{ $labels.group }} lacks {{ $value }} witnesses. Without their majority, lookups are slower."
+      - alert: BatchstoreTakeoverAwaitsWitnesses
+        expr: max by (cluster, group) (batchstore_group_awaits_witnesses) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The new leader of group {{ $labels.group }} serves nothing until a majority of the witnesses answers. Start them."
       - alert: BatchstoreOverloaded
         expr: >-
           rate(batchstore_coordinator_busy_replies_total[5m])
@@ -62,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reaches no leader of {{ $value }} groups, so its clients bypass it."
       - alert: BatchstoreNoGateway
-        expr: max by (cluster) (up{job="batchstore", group=""}) == 0
+        expr: max by (cluster) (up{job="batchstore", group="", role!="witness"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -2,6 +2,7 @@
 #include "cli/cluster_commands.h"
 #include "cluster/maintenance/expansion.h"
 #include "cluster/maintenance/host_change.h"
+#include "cluster/maintenance/witness_addition.h"
 #include "cluster/plan/deployment_plan.h"
 #include "cluster/status/status_format.h"
 #include "common/errors.h"
@@ -178,6 +179,19 @@ absl::Status run_set_read_budget(const ChangeArguments& arguments) {
       });
 }
 
+absl::Status run_add_witnesses(const ChangeArguments& arguments) {
+  PortReservation ports;
+  return run_change(
+      arguments,
+      [&](ClusterSession& session, const ClusterStatus& /*status*/) -> absl::StatusOr<TopologyEdit> {
+        TopologyEdit edit{session.get_config()};
+        if (!edit.config.witnesses.empty()) return edit;
+        ++edit.config.address_revision;  // A coordinator that does not know the witnesses must not take over.
+        BATCHSTORE_RETURN_IF_ERROR(add_witnesses(edit.config, ports));
+        return edit;
+      });
+}
+
 }  // namespace
 
 void add_topology_commands(CLI::App& cluster) {
@@ -188,6 +202,8 @@ void add_topology_commands(CLI::App& cluster) {
   add_subcommand(cluster, "remove-host",
                  "Move a machine's positions to spares, and its other nodes to other hosts",
                  add_remove_options, run_remove_host);
+  add_subcommand(cluster, "add-witnesses", "Give witnesses to a cluster that has none, while it serves",
+                 add_change_options, run_add_witnesses);
   add_subcommand(cluster, "set-read-budget", "Change the read budget while the cluster serves",
                  add_budget_options, run_set_read_budget);
 }

@@ -55,6 +55,10 @@ class NodeChecker {
 };
 
 absl::Status validate_nodes(const ClusterConfig& config) {
+  constexpr size_t kMaxWitnessCount = 64;  // The capacity of a WitnessSet.
+  if (config.witnesses.size() > kMaxWitnessCount)
+    return make_invalid_argument("{} witnesses are listed, but the limit is {}", config.witnesses.size(),
+                                 kMaxWitnessCount);
   NodeChecker checker;
   for (const auto* nodes :
        {&config.etcd.members, &config.witnesses, &config.coordinators, &config.gateways, &config.servers}) {

@@ -19,6 +19,9 @@ tests:
       - {series: 'batchstore_gateway_unserved_groups{cluster="c", node="g"}', values: 0x40}
       - {series: 'batchstore_gateway_plan_requests_total{cluster="c", node="g"}', values: 0+1000x40}
       - {series: 'batchstore_gateway_dropped_requests_total{cluster="c", node="g"}', values: 0+5x40}
+      - {series: 'batchstore_group_witnesses{cluster="c", group="0", state="valid"}', values: 3x40}
+      - {series: 'batchstore_group_witnesses{cluster="c", group="0", state="missing"}', values: 0x40}
+      - {series: 'batchstore_group_awaits_witnesses{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
@@ -67,6 +70,9 @@ tests:
       - {series: 'batchstore_gateway_unserved_groups{cluster="c", node="g"}', values: 1x40}
       - {series: 'batchstore_gateway_plan_requests_total{cluster="c", node="g"}', values: 0+1000x40}
       - {series: 'batchstore_gateway_dropped_requests_total{cluster="c", node="g"}', values: 0+20x40}
+      - {series: 'up{cluster="c", node="w", role="witness", job="batchstore"}', values: 1x40}
+      - {series: 'batchstore_group_witnesses{cluster="c", group="0", state="missing"}', values: 2x40}
+      - {series: 'batchstore_group_awaits_witnesses{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
@@ -99,6 +105,8 @@ tests:
           - {labels: '{alertname="BatchstoreGroupDegraded"}', value: 1}
           - {labels: '{alertname="BatchstoreFaultLimitExceeded"}', value: 1}
           - {labels: '{alertname="BatchstoreNoStandby"}', value: 1}
+          - {labels: '{alertname="BatchstoreWitnessMissing"}', value: 1}
+          - {labels: '{alertname="BatchstoreTakeoverAwaitsWitnesses"}', value: 1}
           - {labels: '{alertname="BatchstoreOverloaded"}', value: 1}
           - {labels: '{alertname="BatchstoreCorruptSymbols"}', value: 1}
           - {labels: '{alertname="BatchstoreDiskLow"}', value: 1}

@@ -15,7 +15,7 @@ from support.workload import run_bench
 
 DASHBOARD_FILE = REPOSITORY / "deploy/grafana/dashboard.json"
 ALERTS_FILE = REPOSITORY / "deploy/prometheus/alerts.yml"
-METRIC_NAME = r"\bbatchstore_(?:server|coordinator|gateway|group)_[a-z_]+"
+METRIC_NAME = r"\bbatchstore_(?:server|coordinator|gateway|witness|group)_[a-z_]+"
 
 
 def fetch_text(url):
@@ -85,6 +85,7 @@ def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):
         text = scrape_node(planned_cluster.list_nodes(state=state)[0])
         assert ("batchstore_group_batch_size" in text) == (state == "leader")
         run_promtool("check", "metrics", input=text)
+    run_promtool("check", "metrics", input=scrape_node(planned_cluster.get_node("witness-0")))
     run_promtool("check", "config", planned_cluster.directory / "prometheus/prometheus.yml")
 
 
@@ -93,9 +94,7 @@ def test_alerts_fire_on_the_conditions_that_they_describe():
 
 
 def test_alerts_dashboard_and_manual_name_the_metrics_that_exist(planned_cluster):
-    text = "".join(
-        scrape_node(planned_cluster.list_nodes(state=state)[0]) for state in ("in_sync", "leader", "up")
-    )
+    text = "".join(scrape_node(node) for node in planned_cluster.list_nodes() if node["role"] != "etcd")
     for path in (ALERTS_FILE, DASHBOARD_FILE):
         names = set(re.findall(METRIC_NAME, path.read_text()))
         assert names
@@ -105,7 +104,7 @@ def test_alerts_dashboard_and_manual_name_the_metrics_that_exist(planned_cluster
 
 
 def test_prometheus_agrees_with_the_status_and_answers_every_panel(planned_cluster, query_prometheus):
-    wait_until(lambda: query_prometheus("sum(up)") == [10], "all nodes are scraped")
+    wait_until(lambda: query_prometheus("sum(up)") == [11], "all nodes are scraped")
     status = planned_cluster.get_status()
     served_count = sum(node["symbols_served"] for node in status["nodes"])
     assert served_count > 0

@@ -40,7 +40,7 @@ def test_commits_that_skipped_holders_survive_f_lost_disks_and_a_takeover(new_ru
 def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun, gateway_count: int) -> None:
     """A reader pauses with the leader, and sends it lookups after the successor has committed writes.
 
-    The first leader's clock stops. The second one's runs, but three of its witnesses pause with it.
+    The first leader's clock stops. The second one's runs, but three of its servers pause with it.
     The reader's gateway is paused as long as the reader, so it too has missed the takeover.
     """
     new_run.start_cluster("--encrypt", gateway_count=gateway_count)
@@ -54,8 +54,6 @@ def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun, gateway_count
         with new_run.measure_load(f"deposed leader, stops_clock={stops_clock}") as load:
             (leader,) = cluster.list_nodes(state="leader", group=0)
             standbys, members = cluster.list_nodes(state="standby", group=0), cluster.list_members()
-            witnesses = [members[position] for position in cluster.get_status()["groups"][0]["witnesses"]]
-            assert len(witnesses) == 2 * cluster.parameters["distance"] - 1
             gateways = cluster.list_nodes(role="gateway")
             reader.process.send_signal(signal.SIGSTOP)
             cluster.pause_nodes(gateways)
@@ -65,7 +63,7 @@ def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun, gateway_count
             standbys = cluster.refresh_nodes(standbys)
             load.mark_event("pause")
             cluster.pause_nodes([leader], signal.SIGUSR2 if stops_clock else signal.SIGSTOP)
-            cluster.pause_nodes([] if stops_clock else witnesses[:3])
+            cluster.pause_nodes([] if stops_clock else members[:3])
             new_run.recorder.wait_for_progress()
             load.mark_event("return")
             cluster.pause_nodes(standbys)

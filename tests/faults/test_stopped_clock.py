@@ -1,4 +1,4 @@
-"""A deposed leader whose clock stopped, and that still reaches f of its witnesses."""
+"""A deposed leader whose clock stopped, and that still reaches f of its servers and the witness."""
 
 import os
 import signal
@@ -7,6 +7,7 @@ import sys
 import time
 
 import batchstore
+import pytest
 from fault_run import FaultRun
 from test_quorum_faults import STOPPED_CLOCK_VARIABLES
 
@@ -22,7 +23,10 @@ for timeout in sys.stdin:
 """
 
 
-def test_f_witnesses_do_not_confirm_a_deposed_leader(new_run: FaultRun) -> None:
+@pytest.mark.parametrize("restarts_witness", [False, True])
+def test_neither_f_servers_nor_the_witness_confirm_a_deposed_leader(
+    new_run: FaultRun, restarts_witness: bool
+) -> None:
     new_run.start_cluster(server_count=15, code="simplex15", gateway_count=0)
     cluster = new_run.cluster
     leader, *standbys = cluster.list_nodes(role="coordinator")
@@ -41,19 +45,22 @@ def test_f_witnesses_do_not_confirm_a_deposed_leader(new_run: FaultRun) -> None:
             for _ in range(10):
                 print(120, file=reader.stdin, flush=True)
                 assert reader.stdout.readline() == "1.0\n"
-            members = cluster.list_members()
-            positions = cluster.get_status()["groups"][0]["witnesses"][: cluster.parameters["f"]]
-            minority = [{"pid": reader.pid}, *(members[position] for position in positions)]
+            members, (witness,) = cluster.list_members(), cluster.list_nodes(role="witness")
+            assert cluster.get_status()["groups"][0]["valid_witness_count"] == 1
+            minority = [{"pid": reader.pid}, *members[: cluster.parameters["f"]]]
             others = [node for node in members + cluster.list_nodes(role="etcd") if node not in minority]
             cluster.pause_nodes([leader], signal.SIGUSR2)
             cluster.pause_nodes(minority)
-            # A successor that starts now has no connection on which it could fence the paused witnesses.
+            # A successor that starts now has no connection on which it could fence the paused servers.
             cluster.start_nodes(standbys)
             with batchstore.connect(cluster.cluster_file, cache_bytes=0, timeout=120) as client:
                 client.open_table("items").put([0], [[2.0]])
 
             cluster.pause_nodes(others + cluster.refresh_nodes(standbys))
             cluster.wait_until_paused()
+            if restarts_witness:  # It then has no session of the successor.
+                cluster.kill_nodes([witness])
+                cluster.start_nodes([witness])
             print(3, file=reader.stdin, flush=True)
             for node in minority:
                 os.kill(node["pid"], signal.SIGCONT)

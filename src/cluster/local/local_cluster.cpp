@@ -43,7 +43,8 @@ class ClusterLauncher {
     BATCHSTORE_RETURN_IF_ERROR(check_metadata_present(session_.get_config()));
     // A leader evicts the servers that do not reply, so the coordinators start last.
     std::vector<Node> nodes = list_nodes(session_.get_config(), NodeRole::kEtcd);
-    std::ranges::copy(list_nodes(session_.get_config(), NodeRole::kServer), std::back_inserter(nodes));
+    for (const NodeRole role : {NodeRole::kWitness, NodeRole::kServer})
+      std::ranges::copy(list_nodes(session_.get_config(), role), std::back_inserter(nodes));
     BATCHSTORE_RETURN_IF_ERROR(start_nodes(nodes));
     BATCHSTORE_RETURN_IF_ERROR(start_nodes(list_nodes(session_.get_config(), NodeRole::kCoordinator)));
     BATCHSTORE_RETURN_IF_ERROR(start_nodes(list_nodes(session_.get_config(), NodeRole::kGateway)));
@@ -61,7 +62,8 @@ class ClusterLauncher {
     const LayoutParameters& parameters = session_.get_parameters(node.config->group);
     const size_t running_count = count_running_nodes(node.role, node.config->group);
     if (node.role == NodeRole::kServer) return running_count > parameters.position_count / 2;
-    return node.role == NodeRole::kGateway || (node.role == NodeRole::kCoordinator && running_count > 0);
+    return node.role == NodeRole::kGateway || node.role == NodeRole::kWitness ||
+           (node.role == NodeRole::kCoordinator && running_count > 0);
   }
 
   // On a restart, a node that its group can do without is only a warning. The other pools start

@@ -2,6 +2,7 @@
 
 #include "cluster/local/node_supervisor.h"
 #include "cluster/local/port_owner.h"
+#include "cluster/maintenance/witness_addition.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "config/config_validation.h"
@@ -149,6 +150,10 @@ absl::Status reuse_local_config(const LocalClusterOptions& options, PortReservat
   if (std::ranges::none_of(list_nodes(config),
                            [&](const Node& node) { return supervisor.find_pid(node).has_value(); })) {
     BATCHSTORE_RETURN_IF_ERROR(move_taken_ports(cluster_file, config, ports, warnings));
+    if (config.witnesses.empty()) {
+      BATCHSTORE_RETURN_IF_ERROR(add_witnesses(config, ports));
+      BATCHSTORE_RETURN_IF_ERROR(save_cluster_config(config, cluster_file));
+    }
   }
   return write_port_owner(options.directory);
 }

@@ -128,8 +128,27 @@ absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatu
                                   remaining_count, config.etcd.members.size());
 }
 
-// No leader with `config` opens its term while the silent and the replaced members form a quorum.
+constexpr std::string_view kConfirmationAdvice =
+    "enough to serve stale rows under an earlier leader if the replaced host resumes; start the others, or "
+    "make sure that the host's processes have ended and run `cluster replace-host` with --confirm-stopped; "
+    "if cluster.toml lists other unconfirmed_hosts, run the command with each of them as HOST";
+
+absl::Status check_witnesses_fenceable(const ClusterConfig& config, const GroupView& view,
+                                       std::span<const NodeReply> witness_replies) {
+  const WitnessSet replaced = find_replaced_witnesses(config, view);
+  size_t unfenced_count = 0;
+  for (size_t witness = 0; witness < std::min<size_t>(view.witness_count, witness_replies.size()); ++witness)
+    unfenced_count += replaced.contains(witness) || !witness_replies[witness].ok() ? 1 : 0;
+  if (replaced.empty() || 2 * unfenced_count <= view.witness_count) return absl::OkStatus();
+  return make_failed_precondition("{} of the {} witnesses do not reply or are being replaced, {}",
+                                  unfenced_count, view.witness_count, kConfirmationAdvice);
+}
+
+// No leader with `config` opens its term while the silent and the replaced members, or witnesses, form a
+// quorum.
 absl::Status check_earlier_leader_deposable(ClusterSession& session, const ClusterConfig& config) {
+  const std::vector<NodeReply> witness_replies =
+      session.get_client().query_status(list_nodes(session.get_config(), NodeRole::kWitness));
   const std::vector<NodeReply> replies =
       session.get_client().query_metadata(list_nodes(session.get_config(), NodeRole::kServer));
   std::vector<GroupView> views(config.group_count);
@@ -154,34 +173,36 @@ absl::Status check_earlier_leader_deposable(ClusterSession& session, const Clust
     }
     const PositionSet replaced = find_replaced_positions(config, view);
     const PositionSet unfenced = silent | replaced;
-    const bool is_quorum = unfenced.size() > view.members.size() / 2 ||
-                           (unfenced & view.witnesses).size() > view.witnesses.size() / 2;
-    if (replaced.empty() || !is_quorum) continue;
-    return make_failed_precondition(
-        "{} of the {} members of group {} do not reply or are being replaced, enough to serve stale rows "
-        "under an earlier leader if the replaced host resumes; start the others, or make sure that the "
-        "host's processes have ended and pass --confirm-stopped; if cluster.toml lists other "
-        "unconfirmed_hosts, run the command with each of them as HOST",
-        unfenced.size(), view.members.size(), group);
+    if (!replaced.empty() && unfenced.size() > view.members.size() / 2) {
+      return make_failed_precondition(
+          "{} of the {} members of group {} do not reply or are being replaced, {}", unfenced.size(),
+          view.members.size(), group, kConfirmationAdvice);
+    }
+    BATCHSTORE_RETURN_IF_ERROR(check_witnesses_fenceable(config, view, witness_replies));
   }
   return absl::OkStatus();
 }
 
-void mark_replaced_servers(const std::string& host, ClusterConfig& config) {
-  for (NodeConfig& server : config.servers) {
-    if (!is_on_host(server, host)) continue;
-    server.replacement_revision = config.address_revision;
-    server.unconfirmed_hosts.push_back(host);
-  }
+void mark_replaced_node(const std::string& host, uint32_t address_revision, NodeConfig& node) {
+  node.replacement_revision = address_revision;
+  node.unconfirmed_hosts.push_back(host);
 }
 
-// A server keeps its replacement_revision until all of its earlier hosts are confirmed as stopped. Returns
-// whether it has cleared that of any server.
+std::vector<NodeConfig*> list_markable_nodes(ClusterConfig& config) {
+  std::vector<NodeConfig*> nodes;
+  for (auto* role_nodes : {&config.servers, &config.witnesses}) {
+    for (NodeConfig& node : *role_nodes) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+// A node keeps its replacement_revision until all of its earlier hosts are confirmed as stopped. Returns
+// whether it has cleared that of any node.
 bool confirm_host_stopped(const std::string& host, ClusterConfig& config) {
   bool has_cleared = false;
-  for (NodeConfig& server : config.servers) {
-    if (std::erase(server.unconfirmed_hosts, host) == 0 || !server.unconfirmed_hosts.empty()) continue;
-    server.replacement_revision = 0;
+  for (NodeConfig* node : list_markable_nodes(config)) {
+    if (std::erase(node->unconfirmed_hosts, host) == 0 || !node->unconfirmed_hosts.empty()) continue;
+    node->replacement_revision = 0;
     has_cleared = true;
   }
   return has_cleared;
@@ -201,11 +222,11 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
     // The new revision makes the coordinators restart.
     if (is_confirmed_stopped && confirm_host_stopped(host, edit.config)) ++edit.config.address_revision;
     // A new confirmation is stored even if the remaining marks forbid a restart of the coordinators.
-    const auto lists_host = [&](const NodeConfig& server) {
-      return std::ranges::count(server.unconfirmed_hosts, host) != 0;
+    const auto lists_host = [&](const Node& node) {
+      return std::ranges::count(node.config->unconfirmed_hosts, host) != 0;
     };
     edit.refusal = check_earlier_leader_deposable(session, edit.config);
-    if (is_confirmed_stopped && std::ranges::any_of(config.servers, lists_host)) return edit;
+    if (is_confirmed_stopped && std::ranges::any_of(list_nodes(config), lists_host)) return edit;
     BATCHSTORE_RETURN_IF_ERROR(edit.refusal);
     return edit;
   }
@@ -221,7 +242,10 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
   TopologyEdit edit{config, std::move(nodes)};
   ++edit.config.address_revision;
   // The confirmation does not cover the host of an earlier replacement that is unfinished.
-  if (!is_confirmed_stopped) mark_replaced_servers(host, edit.config);
+  for (NodeConfig* node : list_markable_nodes(edit.config)) {
+    if (!is_confirmed_stopped && is_on_host(*node, host))
+      mark_replaced_node(host, edit.config.address_revision, *node);
+  }
   BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
   rename_host(host, replacement, edit.config);
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(edit.config));
@@ -243,6 +267,13 @@ absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterS
   TopologyEdit edit{config, nodes};
   ++edit.config.address_revision;
   BATCHSTORE_RETURN_IF_ERROR(vacate_host(host, edit.config, list_silent_hosts(config, status)));
+  for (const Node& node : nodes) {
+    if (node.role != NodeRole::kWitness) continue;
+    NodeConfig& moved = edit.config.witnesses[node.index];
+    moved.unconfirmed_hosts = node.config->unconfirmed_hosts;
+    mark_replaced_node(host, edit.config.address_revision, moved);
+  }
+  BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
   std::vector<Node> servers = nodes;
   std::erase_if(servers, [](const Node& node) { return node.role != NodeRole::kServer; });
   if (is_plan_only) {

@@ -69,7 +69,8 @@ class TopologyChange {
     if (options_.repairs_cluster) BATCHSTORE_RETURN_IF_ERROR(repair_etcd());
     BATCHSTORE_RETURN_IF_ERROR(restart_conflicting_nodes(*session_, hosts_, options_.timeout));
     // A leader evicts the servers that do not reply, so the coordinators start last.
-    for (const NodeRole role : {NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
+    for (const NodeRole role :
+         {NodeRole::kWitness, NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
       start_stopped_nodes(role);
     BATCHSTORE_RETURN_IF_ERROR(restart_outdated_coordinators(*session_, hosts_, options_.timeout));
     BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
@@ -349,23 +350,26 @@ class TopologyChange {
 
   // With the marks, a cold copy from before several replacements would get no leader.
   absl::Status clear_replacement_revisions() {
-    if (std::ranges::none_of(session_->get_config().servers, &NodeConfig::replacement_revision))
-      return absl::OkStatus();
+    const auto is_marked = [](const Node& node) { return node.config->replacement_revision != 0; };
+    if (std::ranges::none_of(list_nodes(session_->get_config()), is_marked)) return absl::OkStatus();
     BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory_));
     BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, options_.role));
     ClusterConfig config = session_->get_config();
     BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
       BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
       for (const GroupStatus& group : status.groups) {
-        if (!find_replaced_positions(config, group.leader_status.view).empty())
+        const GroupView& view = group.leader_status.view;
+        if (!find_replaced_positions(config, view).empty() || !find_replaced_witnesses(config, view).empty())
           return absl::UnavailableError(group.leader->get_name() +
                                         " has not recorded the replacement in etcd");
       }
       return absl::OkStatus();
     }));
-    for (NodeConfig& server : config.servers) {
-      server.replacement_revision = 0;
-      server.unconfirmed_hosts.clear();
+    for (auto* nodes : {&config.servers, &config.witnesses}) {
+      for (NodeConfig& node : *nodes) {
+        node.replacement_revision = 0;
+        node.unconfirmed_hosts.clear();
+      }
     }
     BATCHSTORE_RETURN_IF_ERROR(write_files(config));
     installed_hosts_.clear();

@@ -99,6 +99,7 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
   }
   if (requests.size() > 1) config.initial_group_count = config.group_count;
   BATCHSTORE_RETURN_IF_ERROR(place_shared_nodes(hosts, topology, config));
+  BATCHSTORE_RETURN_IF_ERROR(place_witnesses(topology, config));
   if (options.encrypts || !is_local_cluster(config)) {
     config.encryption = "always";
   }

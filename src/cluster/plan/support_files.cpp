@@ -31,9 +31,10 @@ std::string format_scrape_config(const ClusterConfig& config) {
   text += "  - job_name: batchstore\n    honor_labels: true\n    static_configs:\n";
   for (const Node& node : list_deployed_nodes(config)) {
     if (node.config->metrics_address.empty()) continue;
-    const std::string group = has_group(node.role) ? fmt::format("group: \"{}\", ", node.config->group) : "";
+    std::string label = has_group(node.role) ? fmt::format("group: \"{}\", ", node.config->group) : "";
+    if (node.role == NodeRole::kWitness) label = "role: \"witness\", ";
     text += fmt::format("      - targets: [\"{}\"]\n        labels: {{cluster: \"{}\", {}node: \"{}\"}}\n",
-                        node.config->metrics_address, config.cluster_id, group, node.get_name());
+                        node.config->metrics_address, config.cluster_id, label, node.get_name());
   }
   return text;
 }

@@ -10,6 +10,7 @@
 #include "cluster/plan/zone_placement.h"
 #include "common/errors.h"
 #include "config/config_validation.h"
+#include "config/failure_domain.h"
 
 namespace batchstore {
 namespace {
@@ -148,7 +149,8 @@ class NodePlacer {
 
   // Prefers hosts, then zones, and then racks, with few nodes of the same role and group. Then it prefers
   // hosts without servers, and with few other nodes. A gateway avoids the coordinators' and servers' hosts,
-  // whose load it would add to, before it considers zones.
+  // whose load it would add to, before it considers zones. A witness follows the etcd members, and prefers a
+  // coordinator's host after the racks.
   NodeConfig place_control_node(NodeRole role, std::string name, GroupId group) {
     DomainLoad peers(hosts_);
     std::vector<HostUse> uses(hosts_.size());
@@ -159,6 +161,7 @@ class NodePlacer {
       HostUse& use = uses[host->second];
       use.has_servers |= node.role == NodeRole::kServer;
       use.has_coordinator |= node.role == NodeRole::kCoordinator;
+      use.etcd_member_count += node.role == NodeRole::kEtcd ? 1 : 0;
       use.control_node_count += node.role == NodeRole::kServer ? 0 : 1;
     }
     const auto get_cost = [&](const Host& host) {
@@ -168,7 +171,9 @@ class NodePlacer {
       const bool has_servers = use.has_servers || host.server_count != 0;
       const auto interference =
           role == NodeRole::kGateway ? std::pair(use.has_coordinator, has_servers) : std::pair(false, false);
-      return std::tuple(host_load, interference, zone_load, rack_load, has_servers, use.control_node_count);
+      const bool is_witness = role == NodeRole::kWitness;
+      return std::tuple(host_load - (is_witness ? use.etcd_member_count : 0), interference, zone_load,
+                        rack_load, is_witness && !use.has_coordinator, has_servers, use.control_node_count);
     };
     return make_node(role, std::move(name), group, *std::ranges::min_element(hosts_, {}, get_cost));
   }
@@ -206,6 +211,7 @@ class NodePlacer {
   struct HostUse {
     bool has_servers = false;
     bool has_coordinator = false;
+    int64_t etcd_member_count = 0;
     uint32_t control_node_count = 0;
   };
 
@@ -320,6 +326,30 @@ absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOp
   return placer.check_port_range();
 }
 
+size_t choose_witness_count(const ClusterConfig& config) {
+  constexpr size_t kMaxCount = 3;
+  if (!config.etcd.members.empty()) return config.etcd.members.size();
+  size_t count = 1;
+  for (const DomainLevel level : kDomainLevels) {
+    std::set<DomainKey> domains;
+    for (const Node& node : list_deployed_nodes(config)) {
+      if (node.role != NodeRole::kGateway) domains.insert(get_domain_key(*node.config, level));
+    }
+    if (domains.size() > 1) count = std::min(domains.size(), kMaxCount);
+  }
+  return count;
+}
+
+absl::Status place_witnesses(const TopologyOptions& options, ClusterConfig& config) {
+  const std::vector<Host> hosts = describe_hosts(config);
+  NodePlacer placer(hosts, options, config);
+  for (const size_t count = choose_witness_count(config); config.witnesses.size() < count;) {
+    const std::string name = fmt::format("witness-{}", config.witnesses.size());
+    config.witnesses.push_back(placer.place_control_node(NodeRole::kWitness, name, 0));
+  }
+  return placer.check_port_range();
+}
+
 TopologyOptions infer_topology_options(const ClusterConfig& config) {
   const NodeConfig& server = config.servers.front();
   TopologyOptions options{
@@ -346,7 +376,8 @@ std::vector<Host> describe_hosts(const ClusterConfig& config) {
 }
 
 void rename_host(const std::string& host, const Host& replacement, ClusterConfig& config) {
-  for (auto* nodes : {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members}) {
+  for (auto* nodes :
+       {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members, &config.witnesses}) {
     for (NodeConfig& node : *nodes) {
       if (node.is_removed || !is_on_host(node, host)) continue;
       for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
@@ -376,7 +407,8 @@ absl::Status vacate_host(const std::string& host, ClusterConfig& config,
   for (NodeConfig& server : config.servers) server.is_removed |= is_leaving(server);
   for (const auto& [role, nodes] :
        {std::pair(NodeRole::kCoordinator, &config.coordinators),
-        std::pair(NodeRole::kEtcd, &config.etcd.members), std::pair(NodeRole::kGateway, &config.gateways)}) {
+        std::pair(NodeRole::kEtcd, &config.etcd.members), std::pair(NodeRole::kWitness, &config.witnesses),
+        std::pair(NodeRole::kGateway, &config.gateways)}) {
     for (NodeConfig& node : *nodes) {
       if (is_leaving(node)) node = placer.place_control_node(role, node.name, node.group);
     }
@@ -387,7 +419,8 @@ absl::Status vacate_host(const std::string& host, ClusterConfig& config,
 
 std::vector<std::string*> list_listen_addresses(ClusterConfig& config) {
   std::vector<std::string*> addresses;
-  for (auto* nodes : {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members}) {
+  for (auto* nodes :
+       {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members, &config.witnesses}) {
     for (NodeConfig& node : *nodes) {
       for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
         if (!address->empty()) addresses.push_back(address);

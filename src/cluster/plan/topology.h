@@ -44,6 +44,14 @@ absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const Top
 absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
                                 ClusterConfig& config);
 
+// Returns the number of etcd members. With an existing etcd, returns up to 3, but so few that no failure
+// domain needs to hold a majority.
+size_t choose_witness_count(const ClusterConfig& config);
+
+// Places the witnesses of a `config` that has all other nodes: beside the etcd members, or else preferably
+// beside coordinators.
+absl::Status place_witnesses(const TopologyOptions& options, ClusterConfig& config);
+
 // Returns the options with which `config` was planned, as far as they apply to added nodes.
 TopologyOptions infer_topology_options(const ClusterConfig& config);
 

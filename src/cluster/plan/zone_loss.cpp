@@ -70,8 +70,10 @@ std::vector<ZoneLoss> list_zone_losses(const Layout& layout, const ClusterConfig
     }
     const bool has_coordinator =
         std::ranges::any_of(coordinators, [&](const NodeConfig* node) { return node->zone != zone; });
+    const bool has_witness_majority = std::cmp_greater(
+        2 * std::ranges::count(config.witnesses, zone, &NodeConfig::zone), config.witnesses.size());
     if (!has_coordinator || 2 * down.size() >= members.size() || !keeps_majority(config.etcd.members, zone) ||
-        !keeps_majority(config.witnesses, zone))
+        has_witness_majority)
       loss.service = ZoneLossService::kUnavailable;
     if (distance <= skip_limit) loss.service = ZoneLossService::kDataLoss;
     losses.push_back(std::move(loss));

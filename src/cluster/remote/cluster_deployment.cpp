@@ -4,9 +4,13 @@
 
 #include "cluster/maintenance/etcd_readiness.h"
 #include "cluster/maintenance/outdated_nodes.h"
+#include "cluster/maintenance/witness_addition.h"
+#include "cluster/plan/cluster_creation.h"
+#include "cluster/plan/plan_history.h"
 #include "cluster/plan/support_files.h"
 #include "cluster/remote/remote_hosts.h"
 #include "common/errors.h"
+#include "config/config_file.h"
 
 namespace batchstore {
 namespace {
@@ -84,7 +88,7 @@ absl::Status start_deployed_nodes(ClusterSession& session, RemoteHosts& hosts, D
   const std::vector<Node> nodes = list_deployed_nodes(session.get_config());
   // A leader evicts the servers that do not reply, so the coordinators start last.
   const auto [coordinators, other_nodes] = split_off_coordinators(nodes);
-  fmt::print(stderr, "starting etcd, the servers and the gateways\n");
+  fmt::print(stderr, "starting etcd, the witnesses, the servers and the gateways\n");
   BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", other_nodes));
   BATCHSTORE_RETURN_IF_ERROR(
       session.wait_for_status(timeout, [&, &started = other_nodes](const ClusterStatus& status) {
@@ -116,6 +120,30 @@ absl::Status start_deployed_nodes(ClusterSession& session, RemoteHosts& hosts, D
   return absl::OkStatus();
 }
 
+absl::Status store_added_witnesses(const ClusterSession& session, PortReservation& ports) {
+  const std::filesystem::path& directory = session.get_directory();
+  BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory));
+  ClusterConfig config = session.get_config();
+  BATCHSTORE_RETURN_IF_ERROR(add_witnesses(config, ports));
+  fmt::print(stderr, "adding {} witnesses to {}\n", config.witnesses.size(), kClusterFileName);
+  BATCHSTORE_RETURN_IF_ERROR(record_plan_files(directory, session.get_config()));
+  BATCHSTORE_RETURN_IF_ERROR(write_scrape_config(directory, config, session.get_config()));
+  return save_cluster_config(config, directory / kClusterFileName);
+}
+
+// Stops `outdated_nodes` in between.
+absl::Status install_and_start(ClusterSession& session, RemoteHosts& hosts,
+                               const std::vector<Node>& outdated_nodes, Duration timeout) {
+  const ClusterConfig& config = session.get_config();
+  BATCHSTORE_RETURN_IF_ERROR(write_support_files(session.get_directory()));
+  fmt::print(stderr, "installing on {} hosts\n", list_hosts(config).size());
+  BATCHSTORE_RETURN_IF_ERROR(hosts.install_files(config, list_hosts(config)));
+  if (!outdated_nodes.empty()) fmt::print(stderr, "stopping {} nodes\n", outdated_nodes.size());
+  for (const std::vector<Node>& nodes : split_off_coordinators(outdated_nodes))
+    BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("stop", nodes));
+  return start_deployed_nodes(session, hosts, timeout);
+}
+
 }  // namespace
 
 absl::Status deploy_cluster(ClusterSession& session, const DeployOptions& options) {
@@ -138,13 +166,17 @@ absl::Status deploy_cluster(ClusterSession& session, const DeployOptions& option
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> outdated_nodes, options.stops_all_nodes
                                                                           ? list_deployed_nodes(config)
                                                                           : list_incompatible_nodes(status));
-  BATCHSTORE_RETURN_IF_ERROR(write_support_files(session.get_directory()));
-  fmt::print(stderr, "installing on {} hosts\n", list_hosts(config).size());
-  BATCHSTORE_RETURN_IF_ERROR(hosts.install_files(config, list_hosts(config)));
-  if (!outdated_nodes.empty()) fmt::print(stderr, "stopping {} nodes\n", outdated_nodes.size());
-  for (const std::vector<Node>& nodes : split_off_coordinators(outdated_nodes))
-    BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("stop", nodes));
-  return start_deployed_nodes(session, hosts, options.timeout);
+  // A running coordinator would not know the added witnesses, and so could not take over.
+  const bool starts_all_nodes =
+      options.stops_all_nodes || std::ranges::none_of(status.nodes, &NodeStatus::is_running);
+  if (!config.witnesses.empty() || !starts_all_nodes)
+    return install_and_start(session, hosts, outdated_nodes, options.timeout);
+  PortReservation ports;
+  BATCHSTORE_RETURN_IF_ERROR(store_added_witnesses(session, ports));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto new_session,
+      ClusterSession::open(session.get_directory() / kClusterFileName, Role::kAdministrator));
+  return install_and_start(*new_session, hosts, outdated_nodes, options.timeout);
 }
 
 }  // namespace batchstore

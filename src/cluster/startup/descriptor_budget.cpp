@@ -26,8 +26,8 @@ absl::StatusOr<DescriptorBudget> divide_descriptor_limit(const ClusterConfig& co
   }
   // Any two nodes may read from each other, and those of one group also replicate to each other.
   const uint64_t group_size = std::ranges::count(config.servers, node.config->group, &NodeConfig::group);
-  const uint64_t peer_count =
-      config.servers.size() + config.coordinators.size() + config.gateways.size() + group_size;
+  const uint64_t peer_count = config.servers.size() + config.coordinators.size() + config.gateways.size() +
+                              config.witnesses.size() + group_size;
   const uint64_t reserved_count = kFixedDescriptorCount + kDescriptorsPerIoThread * io_thread_count +
                                   kDescriptorsPerSymbolFile * budget.symbol_file_count +
                                   kHandshakeConnectionCount + 2 * peer_count;

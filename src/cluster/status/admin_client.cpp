@@ -17,6 +17,7 @@ bool decode_reply(Bytes frame, NodeReply& reply) {
 bool matches_role(const NodeReply& reply, NodeRole role) {
   if (role == NodeRole::kServer) return std::holds_alternative<ServerStatus>(*reply);
   if (role == NodeRole::kGateway) return std::holds_alternative<GatewayStatus>(*reply);
+  if (role == NodeRole::kWitness) return std::holds_alternative<WitnessStatus>(*reply);
   return role == NodeRole::kEtcd || std::holds_alternative<CoordinatorStatus>(*reply);
 }
 
@@ -176,7 +177,8 @@ void AdminClient::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes fr
   NodeReply reply = absl::UnavailableError("the reply is malformed; the node may run another release");
   decode_reply<ServerStatus>(frame, reply) || decode_reply<CoordinatorStatus>(frame, reply) ||
       decode_reply<DrainReply>(frame, reply) || decode_reply<MetadataReply>(frame, reply) ||
-      decode_reply<CatalogReply>(frame, reply) || decode_reply<GatewayStatus>(frame, reply);
+      decode_reply<CatalogReply>(frame, reply) || decode_reply<GatewayStatus>(frame, reply) ||
+      decode_reply<WitnessStatus>(frame, reply);
   finish_request(entry.mapped(), std::move(reply));
 }
 

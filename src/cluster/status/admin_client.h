@@ -16,7 +16,7 @@ namespace batchstore {
 
 // std::monostate is the reply of an etcd member that served a linearizable read.
 using NodeReply = absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, GatewayStatus,
-                                              DrainReply, MetadataReply, CatalogReply>>;
+                                              WitnessStatus, DrainReply, MetadataReply, CatalogReply>>;
 
 // Returns whether the node runs, but has refused one more client.
 bool is_at_client_limit(const NodeReply& reply);

@@ -234,6 +234,18 @@ absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
         fmt::format("group {} has no leader{}{}", group, cause.empty() ? "" : ": ", cause));
   }
   const CoordinatorStatus& leader = state.leader_status;
+  if (leader.awaits_witnesses) {
+    std::string advice;
+    for (const NodeStatus& node : status.nodes) {
+      if (node.node.role == NodeRole::kWitness && node.state == NodeState::kDown)
+        advice += (advice.empty() ? "; start " : " ") + node.node.get_name();
+    }
+    return absl::UnavailableError(fmt::format(
+        "the new leader of group {} waits for the witnesses{}", group,
+        advice.empty()
+            ? fmt::format("; it must reach the first {} of cluster.toml", leader.view.witness_count)
+            : advice));
+  }
   std::string cause;
   if (!leader.backlogged.empty()) {
     cause = "; " + describe_write_backlog(leader.view, leader.backlogged, [&](ServerId server) {

@@ -67,8 +67,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"commits", leader.commits},
                {"view_changes", leader.view_changes},
                {"evictions", leader.evictions},
-               {"witnesses", Json::array()}};
-  for (const Position position : leader.view.witnesses) json["witnesses"].push_back(position);
+               {"valid_witness_count", leader.valid_witness_count}};
   if (!group.metadata_error.empty()) json["error"] = group.metadata_error;
   json.update(convert_tolerance_to_json(group.tolerance));
   return json;

@@ -15,7 +15,7 @@ class ClusterStatusTest : public testing::Test {
   ClusterStatusTest() {
     std::vector<Host> hosts(16);
     for (size_t index = 0; index < hosts.size(); ++index) hosts[index] = {"h" + std::to_string(index), 1};
-    config = make_cluster_config("/", hosts, {.code = "simplex15"}, {}).value();
+    config = make_cluster_config("/", hosts, {.code = "simplex15", .read_budget = 5000}, {}).value();
     servers.assign(16, {.is_serving = true});
     leader.view.epoch = 5;
     for (ServerId id = 0; id < 15; ++id) {
@@ -28,6 +28,7 @@ class ClusterStatusTest : public testing::Test {
     std::vector<NodeReply> replies(servers.begin(), servers.end());
     for (const ServerId id : down_servers) replies[id] = failure;
     replies.insert(replies.end(), {leader, standby});
+    replies.insert(replies.end(), config.witnesses.size(), WitnessStatus{});
     return derive_cluster_status(config, make_pool_layouts(config).value(), replies);
   }
 
