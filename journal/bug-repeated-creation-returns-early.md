@@ -1,4 +1,4 @@
-# A repeated creation reports an existing table that a group lacks (open)
+# A repeated creation reports an existing table that a group lacks
 
 **Found by** an independent tester (a model).
 
@@ -7,6 +7,11 @@ That group's rows were unavailable. No row was wrong.
 
 **Cause.** A refused command does not wait for all groups, and a group without etcd lists its cached catalog.
 
-**No fix was attempted.** With the wait of a [repeated drop](bug-repeated-drop-returns-early.md), a program that creates or opens its tables at its start would fail while any group has no leader.
+**Fix.** Before a creation, import, rename or snapshot reports a taken name, it waits until all groups have applied the catalog in which that table last changed.
 
-**Test.** `test_a_repeated_creation_reports_no_table_that_a_group_lacks` is expected to fail.
+**Rejected.** With the wait of a [repeated drop](bug-repeated-drop-returns-early.md), for the current catalog, a program that creates or opens its tables at its start would fail while any group has no leader.
+The leader of group 0 remembers each group's progress, so the wait for an older table ends at once.
+
+**Cost.** One more catalog read per refusal. If group 0 gets a new leader while another group has none, the refusal has an unknown outcome at its timeout.
+
+**Tests.** tests/python/test_outdated_catalog.py.

@@ -99,8 +99,10 @@ class StagedRestore {
   Status check_name() const {
     const Result<std::vector<TableSpec>> tables = client::update_catalog(client_.get_state(), ListTables{});
     if (!tables.ok()) return tables.get_status();
-    if (options_.if_exists == IfExists::kFail && std::ranges::count(*tables, name_, &TableSpec::name) != 0)
-      return {ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name_)};
+    if (options_.if_exists == IfExists::kFail && std::ranges::count(*tables, name_, &TableSpec::name) != 0) {
+      const Status refusal{ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name_)};
+      return client::confirm_refusal(client_.get_state(), refusal, {name_});
+    }
     const std::optional<std::string> conflict = describe_replacement_conflict(*tables, name_);
     return conflict ? Status{ErrorCode::kInvalidArgument, *conflict} : Status{};
   }
@@ -267,7 +269,7 @@ class StagedRestore {
 
   Status wait_for_publication(const CatalogVersion& version) const {
     const client::DeadlineScope deadline_scope(client_.get_options().timeout);
-    Status status = client::wait_for_all_groups(client_.get_state(), version);
+    Status status = client::wait_for_all_groups(client_.get_state(), version).get_status();
     if (status.ok() || status.code == ErrorCode::kCancelled) return status;
     return {ErrorCode::kOutcomeUnknown,
             fmt::format("table '{}' was imported, but that may not have reached all groups: {}", name_,

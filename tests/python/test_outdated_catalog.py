@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import batchstore
+import numpy as np
 import pytest
 from support.local_cluster import EXECUTABLE, wait_until
 from support.port_relay import PortRelay
@@ -28,7 +29,7 @@ def partitioned_cluster(start_module_cluster):
                 command = [EXECUTABLE, "coordinator", "--cluster", relayed_file, "--name", node["name"]]
                 stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
             client = stack.enter_context(batchstore.connect(cluster.cluster_file, timeout=120))
-            for name in ("old", "parent", "source", "target"):
+            for name in ("old", "kept", "parent", "source", "target"):
                 client.create_table(name, 64, 1)
         with batchstore.connect(cluster.cluster_file, timeout=1) as short_client:
 
@@ -76,11 +77,28 @@ def test_a_repeated_replacing_rename_reports_no_missing_table(client):
     assert_no_call_completes(lambda: client.rename_table("source", "target", replace=True))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refused creation does not wait for all groups"
-)
 def test_a_repeated_creation_reports_no_table_that_a_group_lacks(client):
     for _ in range(30):
         with pytest.raises(batchstore.Error) as error:
             client.create_table("repeated", 64, 1)
         assert not isinstance(error.value, batchstore.AlreadyExistsError)
+
+
+@pytest.mark.parametrize("method", ["create_table", "import_table", "rename_table", "create_snapshot"])
+def test_a_name_is_reported_as_taken_only_if_all_groups_have_it(partitioned_cluster, tmp_path, method):
+    np.save(tmp_path / "rows.npy", np.ones((1, 1), np.float32))
+    with batchstore.connect(partitioned_cluster.cluster_file, timeout=4) as client:
+        with pytest.raises(batchstore.OutcomeUnknownError):
+            client.create_table(method, 64, 1)
+        calls = {
+            "create_table": lambda name: client.create_table(name, 64, 1),
+            "import_table": lambda name: client.import_table(name, tmp_path / "rows.npy"),
+            "rename_table": lambda name: client.rename_table("parent", name),
+            "create_snapshot": lambda name: client.open_table("parent").create_snapshot(name),
+        }
+        with pytest.raises(batchstore.OutcomeUnknownError, match="group 1"):
+            calls[method](method)
+        if method == "rename_table":  # Its search for the renamed table can wait for group 1.
+            return
+        with pytest.raises(batchstore.AlreadyExistsError):
+            calls[method]("kept")

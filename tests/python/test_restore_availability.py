@@ -9,9 +9,10 @@ from contextlib import ExitStack, contextmanager
 import batchstore
 import numpy as np
 import pytest
-from support.local_cluster import TOLERANT_TIMING, wait_until
+from support.local_cluster import wait_until
 
 ROW_COUNT = 64
+NO_FAILURE_DETECTION = ("--set", "timing.lag_timeout_ms=200000", "--set", "timing.eviction_timeout_ms=400000")
 
 
 def count_written_rows(table, timeout):
@@ -67,8 +68,7 @@ def create_checkpoint(client, table_count):
 
 def test_a_restore_checks_its_tables_concurrently(start_cluster):
     """The paused server stays in sync, and delays each of the 128 lists by over 1 s."""
-    timing = ("--set", "timing.lag_timeout_ms=200000", "--set", "timing.eviction_timeout_ms=400000")
-    cluster = start_cluster(7, "--code", "simplex7", *timing)
+    cluster = start_cluster(7, "--code", "simplex7", *NO_FAILURE_DETECTION)
     with (
         batchstore.connect(cluster.cluster_file, cache_bytes=0, timeout=100) as client,
         ThreadPoolExecutor() as executor,
@@ -82,15 +82,15 @@ def test_a_restore_checks_its_tables_concurrently(start_cluster):
 
 
 def test_a_failed_check_names_its_table_and_a_silent_server(start_cluster):
-    cluster = start_cluster(3, "--code", "simplex3", *TOLERANT_TIMING)
+    cluster = start_cluster(9, "--code", "replica3", *NO_FAILURE_DETECTION)
     with batchstore.connect(cluster.cluster_file, timeout=120) as client:
         create_checkpoint(client, 1)
         with batchstore.connect(cluster.cluster_file, timeout=5) as short_client:
             table = short_client.open_table("f0")
-            message = r"nothing was restored, because snapshot 'f0-saved.*' of table 'f0' .* server-[12] at"
-            with pause_servers(cluster.list_nodes(role="server")[1:]):
-                with pytest.raises(batchstore.TimeoutError, match=message):
-                    table.restore_snapshot("f0-saved")
+            message = r"nothing was restored, because snapshot 'f0-saved.*' of table 'f0' .* server-[0-3] at"
+            servers = cluster.list_nodes(role="server")[:4]
+            with pause_servers(servers), pytest.raises(batchstore.TimeoutError, match=message):
+                table.restore_snapshot("f0-saved")
         assert client.open_table("f0").get(0)[0] == 9
 
 

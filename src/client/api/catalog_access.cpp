@@ -1,5 +1,7 @@
 #include "client/api/catalog_access.h"
 
+#include "client/api/deadline_scope.h"
+
 namespace batchstore::client {
 
 Result<CatalogReply> submit_command(const Client::State& client, const CatalogCommand& command,
@@ -29,14 +31,44 @@ std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables) {
   return tables;
 }
 
-Status wait_for_all_groups(const Client::State& client, const CatalogVersion& version) {
+Result<CatalogReply> wait_for_all_groups(const Client::State& client, const CatalogVersion& version) {
   std::string delay;
   while (true) {
     Result<CatalogReply> reply = submit_command(client, AwaitChange{version}, client.options.timeout);
-    if (!reply.ok()) return {reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
-    if (!reply->is_pending) return {};
+    if (!reply.ok())
+      return Status{reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
+    if (!reply->is_pending) return reply;
     delay = std::move(reply->cause);
   }
+}
+
+Status wait_for_earlier_change(const Client::State& client, const CatalogVersion& version,
+                               std::string_view fact) {
+  Status status = wait_for_all_groups(client, version).get_status();
+  if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
+    return status;
+  return {ErrorCode::kOutcomeUnknown,
+          fmt::format("{}, but an earlier change may not have reached all groups: {}", fact, status.message)};
+}
+
+Status confirm_refusal(const Client::State& client, const Status& refusal,
+                       const std::vector<std::string>& names) {
+  if (refusal.code != ErrorCode::kAlreadyExists) return refusal;
+  const DeadlineScope deadline_scope(DeadlineScope::limit_timeout(client.options.timeout));
+  Result<CatalogReply> listing = submit_command(client, ListTables{}, client.options.timeout);
+  if (listing.ok() && listing->is_cached)
+    listing = wait_for_all_groups(client, listing->catalog.get_version());
+  if (!listing.ok()) return listing.get_status();
+  const Catalog& catalog = listing->catalog;
+  CatalogVersion version{catalog.rebuild_generation};
+  for (const TableSpec& table : catalog.tables) {
+    if (std::ranges::count(names, table.name) != 0)
+      version.generation = std::max(version.generation, table.generation);
+  }
+  if (const uint64_t age = catalog.generation - version.generation; age < catalog.recent_changes.size())
+    version.change_id = catalog.recent_changes[catalog.recent_changes.size() - 1 - age].id;
+  const Status status = wait_for_earlier_change(client, version, refusal.message);
+  return status.ok() ? refusal : status;
 }
 
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,

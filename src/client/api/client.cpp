@@ -12,8 +12,10 @@
 namespace batchstore {
 namespace {
 
+using client::confirm_refusal;
 using client::make_table;
 using client::update_catalog;
+using client::wait_for_earlier_change;
 
 // The socket work of an import takes twice the CPU time of its encoding.
 constexpr uint32_t kImportIoThreadCount = 4;
@@ -76,24 +78,14 @@ Result<CatalogReply> read_current_catalog(const Client::State& client) {
   return client::submit_command(client, DropTable{}, client.options.timeout);
 }
 
-// After a change with an unknown outcome, a group may still have `subject`, which `catalog` lacks.
-Status wait_for_earlier_change(const Client::State& client, const Catalog& catalog,
-                               std::string_view subject) {
-  Status status = client::wait_for_all_groups(client, catalog.get_version());
-  if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
-    return status;
-  return {ErrorCode::kOutcomeUnknown,
-          fmt::format("{} does not exist, but an earlier change may not have reached all groups: {}", subject,
-                      status.message)};
-}
-
 // Returns kNotFound only if the current catalog lacks `name`, and all groups have applied that catalog.
 Result<TableSpec> find_table_to_change(const Client::State& client, const std::string& name) {
   const Result<CatalogReply> listing = read_current_catalog(client);
   if (!listing.ok()) return listing.get_status();
   Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
   if (table.ok()) return table;
-  const Status status = wait_for_earlier_change(client, listing->catalog, fmt::format("table '{}'", name));
+  const Status status = wait_for_earlier_change(client, listing->catalog.get_version(),
+                                                fmt::format("table '{}' does not exist", name));
   return status.ok() ? table.get_status() : status;
 }
 
@@ -123,7 +115,10 @@ Result<Client> Client::connect(const std::filesystem::path& cluster_file, const 
 
 Result<Table> Client::create_table(const std::string& name, const TableOptions& options,
                                    const std::string& pool) const {
-  return make_table(state_, find_table(update_catalog(*state_, CreateTable{name, options, 0, pool}), name));
+  const client::DeadlineScope deadline_scope(state_->options.timeout);
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CreateTable{name, options, 0, pool});
+  if (!tables.ok()) return confirm_refusal(*state_, tables.get_status(), {name});
+  return make_table(state_, find_table(tables, name));
 }
 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
@@ -147,7 +142,7 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
   const std::stop_callback on_stop(client::CancellationScope::get_token(),
                                    [&] { loop.post([&] { core.cancel_call(call); }); });
   loop.run();
-  return make_table(state_, *spec);
+  return spec->ok() ? make_table(state_, *spec) : confirm_refusal(*state_, spec->get_status(), {name});
 }
 
 Result<Table> Client::open_table(const std::string& name, const OpenOptions& options) const {
@@ -170,19 +165,22 @@ Status Client::rename_table(const std::string& name, const std::string& new_name
   if (!table.ok()) return table.get_status();
   if (Status status = client::check_no_queued_error(*state_, *table, "nothing was renamed"); !status.ok())
     return status;
-  return update_catalog(*state_, RenameTable{*table, new_name, if_exists == IfExists::kReplace}).get_status();
+  const RenameTable command{*table, new_name, if_exists == IfExists::kReplace};
+  return confirm_refusal(*state_, update_catalog(*state_, command).get_status(), {new_name});
 }
 
 Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapshot> snapshots) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
+  std::vector<std::string> names;
   for (const NamedSnapshot& snapshot : *arguments) {
+    names.push_back(snapshot.name);
     Status status = client::check_no_queued_error(*state_, snapshot.table, "no snapshot was created");
     if (!status.ok()) return status;
   }
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CreateSnapshots{*arguments});
-  if (!tables.ok()) return tables.get_status();
+  if (!tables.ok()) return confirm_refusal(*state_, tables.get_status(), names);
   std::vector<Table> handles;
   for (const TableSnapshot& snapshot : snapshots) {
     const Result<Table> handle = make_table(state_, find_table(tables, snapshot.name));
@@ -314,7 +312,8 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
                                                   *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();
   if (spec.get_status().code != ErrorCode::kNotFound) return spec.get_status();
-  return wait_for_earlier_change(client, listing->catalog, "the optimizer state");
+  return wait_for_earlier_change(client, listing->catalog.get_version(),
+                                 "the optimizer state does not exist");
 }
 
 const ClientOptions& Client::get_options() const { return state_->options; }

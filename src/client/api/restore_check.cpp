@@ -93,7 +93,8 @@ Status read_rows_under_repair(const Client::State& client, std::span<const Check
 
 Status check_snapshots_readable(const Client::State& client, std::span<const NamedSnapshot> snapshots) {
   const Result<std::vector<TableSpec>> catalog_tables = update_catalog(client, ListTables{});
-  if (!catalog_tables.ok()) return catalog_tables.get_status();
+  if (const Status status = catalog_tables.get_status(); !status.ok())
+    return {status.code, "nothing was restored: " + status.message};
   std::vector<CheckedTable> tables = list_checked_tables(*catalog_tables, snapshots);
   while (!tables.empty()) {
     if (Status status = list_rows_under_repair(client, tables); !status.ok()) return status;
