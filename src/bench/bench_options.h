@@ -42,6 +42,7 @@ struct BenchOptions {
   std::function<bool()> is_cancelled;  // Optional. Polled while a phase runs.
 
   std::string table_name;
+  std::string pool;  // Empty for the default.
   uint64_t row_count = 0;
   uint32_t row_bytes = 4096;
   ImportPart import_part;

@@ -3,6 +3,7 @@
 #include "bench/random.h"
 #include "bench/row_content.h"
 #include "bench/worker.h"
+#include "config/cluster_config.h"
 
 namespace batchstore {
 namespace {
@@ -28,8 +29,9 @@ Result<Table> open_or_load_table(const Client& client, const BenchOptions& optio
           },
       .on_progress = [&](uint64_t row_count) { return on_progress(row_count, options.row_count); },
       .is_thread_safe = true};
-  table = options.is_sparse ? client.create_table(name, table_options)
-                            : client.import_table(name, table_options, source, options.import_part);
+  table = options.is_sparse ? client.create_table(name, table_options, options.pool)
+                            : client.import_table(name, table_options, source, options.import_part,
+                                                  IfExists::kFail, options.pool);
   return table.get_status().code == ErrorCode::kAlreadyExists ? client.open_table(name) : table;
 }
 
@@ -62,10 +64,11 @@ Status prepare_table(const BenchOptions& options, const Verifier& verifier,
   if (!client.ok()) return client.get_status();
   const Result<Table> table = open_or_load_table(*client, options, on_progress);
   if (!table.ok()) return table.get_status();
-  const auto& [name, table_options, is_snapshot, pool] = table->get_info();
+  const TableOptions& table_options = table->get_info().options;
   if (table_options.initial_seed != kTableMarker || table_options.row_count != options.row_count ||
       get_row_bytes(table_options) != options.row_bytes) {
-    return {ErrorCode::kAlreadyExists, fmt::format("table {} exists, but bench did not create it", name)};
+    return {ErrorCode::kAlreadyExists,
+            fmt::format("table {} exists, but bench did not create it", options.table_name)};
   }
   std::vector<int64_t> ids;
   const uint64_t total_row_count = options.sparse_written_row_count;
@@ -84,8 +87,9 @@ Status prepare_table(const BenchOptions& options, const Verifier& verifier,
 }  // namespace
 
 std::string get_bench_table_name(const BenchOptions& options) {
-  return fmt::format("bench-{}x{}{}", options.row_count, options.row_bytes,
-                     options.is_sparse ? "-sparse" : "");
+  const bool names_pool = !options.pool.empty() && options.pool != kDefaultPoolName;
+  return fmt::format("bench-{}x{}{}{}", options.row_count, options.row_bytes,
+                     options.is_sparse ? "-sparse" : "", names_pool ? "-in-" + options.pool : "");
 }
 
 absl::Status prepare_bench_table(const BenchOptions& options, const Verifier& verifier,

@@ -8,6 +8,7 @@
 #include "bench/worker_pool.h"
 #include "cluster/status/cluster_session.h"
 #include "common/errors.h"
+#include "config/cluster_layout.h"
 
 namespace batchstore {
 namespace {
@@ -45,6 +46,8 @@ class Benchmark {
     BATCHSTORE_RETURN_IF_ERROR(pool_.start_workers());
     BATCHSTORE_ASSIGN_OR_RETURN(
         cluster_, ClusterSession::open(options_.cluster_file, Role::kAdministrator, kStatusTimeout));
+    BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool, find_pool(cluster_->get_config(), options_.pool));
+    config_ = narrow_config(cluster_->get_config(), get_operation_group(cluster_->get_config(), pool));
     if (has_roofline()) query_servers();  // Opens the connections before the clock starts.
     return absl::OkStatus();
   }
@@ -74,12 +77,14 @@ class Benchmark {
  private:
   // Of several machines only the first samples the servers, since the queries of all would add to the load.
   bool has_roofline() const {
-    return cluster_->get_config().read_budget != 0 && !options_.trace && options_.first_worker == 0;
+    return config_.read_budget != 0 && !options_.trace && options_.first_worker == 0;
   }
 
   std::vector<ServerStatus> query_servers() {
     std::vector<Node> nodes = list_nodes(cluster_->get_config());
-    std::erase_if(nodes, [](const Node& node) { return node.role != NodeRole::kServer; });
+    std::erase_if(nodes, [&](const Node& node) {
+      return node.role != NodeRole::kServer || config_.get_pool_id(node.config->group) != config_.own_pool;
+    });
     std::vector<ServerStatus> servers;
     for (const NodeReply& reply : cluster_->get_client().query_status(nodes)) {
       if (reply.ok()) servers.push_back(std::get<ServerStatus>(*reply));
@@ -93,7 +98,7 @@ class Benchmark {
     if (phase.start_time == Duration{}) {
       phase.start_time = get_steady_time() + kStartDelay + kStartDelayPerWorker * options_.worker_count;
     }
-    ServerSamples samples(cluster_->get_config(), phase.load);
+    ServerSamples samples(config_, phase.load);
     BATCHSTORE_RETURN_IF_ERROR(pool_.run_phase(phase, [&] {
       if (on_poll) on_poll();
       const Duration time = get_steady_time() - phase.start_time;
@@ -185,6 +190,7 @@ class Benchmark {
   BenchContext context_;
   WorkerPool pool_{context_};
   std::unique_ptr<ClusterSession> cluster_;
+  ClusterConfig config_;  // Narrowed to the pool of the table.
   uint32_t phase_count_ = 0;
   uint64_t wrong_rows_ = 0;
   uint64_t stale_rows_ = 0;

@@ -4,6 +4,7 @@
 #include "bench/row_content.h"
 #include "cli/bench_load_options.h"
 #include "cli/transfer_progress.h"
+#include "config/cluster_layout.h"
 #include "config/config_file.h"
 #include "config/read_budget.h"
 #include "config/text_file.h"
@@ -43,13 +44,16 @@ absl::Status append_load(LoadOptions load, BenchOptions& options) {
   }
   if (load.finds_goodput && load.latency_bound_ms == 0) {
     BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
-    if (config.read_budget == 0) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool, find_pool(config, options.pool));
+    const uint32_t read_budget = config.get_read_budget(pool);
+    if (read_budget == 0) {
       return make_invalid_argument(
           "--find-goodput needs --latency-bound-ms on a cluster with no read budget");
     }
-    load.latency_bound_ms =
-        std::chrono::duration<double, std::milli>(kLatencyBoundQuanta * ReadBudget(config).get_quantum())
-            .count();
+    load.latency_bound_ms = std::chrono::duration<double, std::milli>(
+                                kLatencyBoundQuanta *
+                                ReadBudget(compute_round_duration(read_budget), config.limits).get_quantum())
+                                .count();
   }
   options.loads.push_back(load);
   return absl::OkStatus();
@@ -125,6 +129,7 @@ void add_table_options(CLI::App& command, BenchArguments& arguments) {
   BenchOptions& options = arguments.options;
   add_number(command, "--rows", options.row_count, 1, kMaxRowCount, "Rows in the table")->required();
   add_number(command, "--row-bytes", options.row_bytes, kMinBenchRowBytes, kMaxRowBytes, "A multiple of 8");
+  add_pool_option(command, options.pool);
   command.add_flag("--sparse", options.is_sparse, "Use a table that starts with no row written");
   add_number(command, "--written-rows", options.sparse_written_row_count, 0, kMaxRowCount,
              "Write this many of the hottest rows first")

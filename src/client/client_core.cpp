@@ -35,6 +35,7 @@ struct ClientCore::State {
       groups.push_back(std::make_unique<client::GroupClient>(
           context, group, servers, read_sender, [this, group] { tables.on_view_change(group); }));
     }
+    tables.on_topology_change();
     context.calls.notify_group_change();
   }
 

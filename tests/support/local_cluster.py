@@ -100,8 +100,10 @@ class Cluster:
 
         def is_healthy() -> bool:
             status = self.get_status()
+            # Earlier releases report no pools.
+            sizes = {group: pool["n"] for pool in status.get("pools", []) for group in pool["groups"]}
             return all(
-                group["accepts_reads"] and group["accepts_writes"] and group["in_sync"] == status["n"]
+                group["accepts_reads"] and group["accepts_writes"] and group["in_sync"] == sizes.get(group["group"], status["n"])
                 for group in status["groups"]
             )
 

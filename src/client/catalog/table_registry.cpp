@@ -15,9 +15,10 @@ Status make_missing_table_error() {
 }  // namespace
 
 std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& spec) {
-  // check_table refuses such a table, so its layout is never used.
-  if (spec.pool >= context_.layouts.size())
-    return std::make_shared<TableContext>(spec, context_.layouts.front());
+  if (spec.pool >= context_.layouts.size()) {
+    std::erase_if(unplaced_tables_, [](const auto& table) { return table.use_count() == 1; });
+    return unplaced_tables_.emplace_back(std::make_shared<TableContext>(spec, context_.layouts.front()));
+  }
   if (tables_.size() > kMaxTableCount) tables_.clear();
   const std::pair key(spec.id, spec.creation_id);
   if (has_seen_restart_ && !tables_.contains(key)) mark_missing_tables({spec.creation_id});
@@ -38,7 +39,6 @@ Status TableRegistry::check_table(const TableContext& table) {
   if (is_missing || !check_groups(table).ok()) {
     for (const auto& group : groups_) group->get_leader().refresh_view();
   }
-  if (table.spec.pool >= context_.layouts.size()) return check_groups(table);
   return is_missing ? make_missing_table_error() : Status{};
 }
 
@@ -57,6 +57,14 @@ Status TableRegistry::check_groups(const TableContext& table) const {
   return {ErrorCode::kUnavailable,
           fmt::format("table '{}' is stored in {} groups, but the coordinators have announced only {}",
                       table.spec.name, table.group_count, groups_.size())};
+}
+
+void TableRegistry::on_topology_change() {
+  std::erase_if(unplaced_tables_, [&](const std::shared_ptr<TableContext>& table) {
+    if (table->spec.pool >= context_.layouts.size()) return false;
+    *table = TableContext(table->spec, context_.layouts[table->spec.pool]);
+    return true;
+  });
 }
 
 void TableRegistry::on_view_change(GroupId group) {

@@ -21,6 +21,7 @@ class TableRegistry {
   Status check_table(const TableContext& table);
   // Fails while the client has not learned of all the groups that store `table`.
   Status check_groups(const TableContext& table) const;
+  void on_topology_change();
   void on_view_change(GroupId group);
 
  private:
@@ -32,6 +33,9 @@ class TableRegistry {
   const GroupClients& groups_;
   // By id and creation id, because the histories that follow a cold copy assign the same ids.
   absl::flat_hash_map<std::pair<TableId, uint64_t>, std::shared_ptr<const TableContext>> tables_;
+  // Of pools that the client has not learned of. They get their layouts then, and check_groups fails until
+  // then.
+  std::vector<std::shared_ptr<TableContext>> unplaced_tables_;
   absl::flat_hash_set<uint64_t> missing_creation_ids_;
   absl::flat_hash_set<uint64_t> undecided_creation_ids_;  // Only a cached list lacked them.
   uint64_t checked_loss_count_ = 0;  // ClientContext::leader_loss_count at the last check of those tables.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/check.h"
+#include "config/cluster_layout.h"
 #include "placement/placement.h"
 #include "protocol/read_messages.h"
 #include "protocol/row_record.h"
@@ -35,9 +36,12 @@ std::vector<int64_t> list_used_rows(const RecordedTable& table) {
 class SymbolAudit {
  public:
   SymbolAudit(SimulatedCluster& cluster, const RecordedTable& table)
-      : cluster_(cluster), table_(table), placement_(table.spec, cluster.layout->get_parameters()) {
+      : cluster_(cluster),
+        table_(table),
+        layout_(make_pool_layout(cluster.config, table.spec.pool).value()),
+        placement_(table.spec, layout_->get_parameters()) {
     for (const StripeId stripe : list_used_stripes(table, placement_)) {
-      for (Position position = 0; position < cluster.layout->get_parameters().position_count; ++position) {
+      for (Position position = 0; position < layout_->get_parameters().position_count; ++position) {
         if (get_slots(stripe, position).empty()) continue;
         unverified_.emplace(unverified_.size(), std::pair(stripe, position));
       }
@@ -67,7 +71,7 @@ class SymbolAudit {
   using SymbolAddress = std::pair<StripeId, Position>;
 
   SlotSet get_slots(StripeId stripe, Position position) const {
-    return cluster_.layout->get_symbol_slots(placement_.get_pattern(stripe), position);
+    return layout_->get_symbol_slots(placement_.get_pattern(stripe), position);
   }
 
   std::string describe_symbol(SymbolAddress address) const {
@@ -77,7 +81,7 @@ class SymbolAudit {
 
   // The leader does not grant these rounds, so they are taken from the near future, at most 16 per server.
   void send_requests(MessageClient& reader) {
-    const Duration round_duration = cluster_.config.get_round_duration();
+    const Duration round_duration = compute_round_duration(cluster_.config.get_read_budget(table_.spec.pool));
     for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
       CoordinatorNode* leader = cluster_.find_leader(group);
       if (leader == nullptr) continue;
@@ -109,7 +113,7 @@ class SymbolAudit {
 
   Buffer encode_symbol(SymbolAddress address) const {
     const size_t row_bytes = get_row_bytes(table_.spec.options);
-    Buffer symbol(get_symbol_bytes(row_bytes, cluster_.layout->get_parameters().slot_count));
+    Buffer symbol(get_symbol_bytes(row_bytes, layout_->get_parameters().slot_count));
     for (const Slot slot : get_slots(address.first, address.second)) {
       const std::optional<uint64_t> id = placement_.find_row(address.first, slot);
       const auto row = id ? table_.rows.find(static_cast<int64_t>(*id)) : table_.rows.end();
@@ -135,6 +139,7 @@ class SymbolAudit {
 
   SimulatedCluster& cluster_;
   const RecordedTable& table_;
+  std::shared_ptr<const Layout> layout_;
   Placement placement_;
   std::map<uint64_t, SymbolAddress> unverified_;  // By tag.
   std::map<uint64_t, Round> sent_rounds_;         // By tag, until the reply.

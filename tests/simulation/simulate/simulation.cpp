@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "config/cluster_layout.h"
 #include "config/read_budget.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/simulate/cluster_expansion.h"
@@ -88,21 +89,23 @@ bool run_fault_free_phase(SimulatedCluster& cluster, Workload& workload) {
 // limit, so the table is created.
 bool start_degraded(SimulatedCluster& cluster, Workload& workload) {
   Random& random = cluster.world.events.get_random();
-  const size_t group_size = cluster.servers.size() / cluster.config.group_count;
-  const LayoutParameters& parameters = cluster.layout->get_parameters();
-  std::vector<size_t> positions(parameters.position_count);
-  std::iota(positions.begin(), positions.end(), 0);
-  size_t minority = (positions.size() - 1) / 2;
-  if (!parameters.is_replicated) {
-    // A view change needs fewer unreachable members than the distance, besides the evicted ones.
-    const size_t eviction_limit = parameters.distance - parameters.fault_limit - 1;
-    minority = std::min(minority, eviction_limit + parameters.distance - 1);
-  }
   for (GroupId group = 0; group < cluster.config.group_count; ++group) {
+    const LayoutParameters parameters =
+        make_pool_layout(cluster.config, cluster.config.get_pool_id(group)).value()->get_parameters();
+    const size_t first_server =
+        std::ranges::find(cluster.config.servers, group, &NodeConfig::group) - cluster.config.servers.begin();
+    std::vector<size_t> positions(parameters.position_count);
+    std::iota(positions.begin(), positions.end(), 0);
+    size_t minority = (positions.size() - 1) / 2;
+    if (!parameters.is_replicated) {
+      // A view change needs fewer unreachable members than the distance, besides the evicted ones.
+      const size_t eviction_limit = parameters.distance - parameters.fault_limit - 1;
+      minority = std::min(minority, eviction_limit + parameters.distance - 1);
+    }
     random.shuffle_elements(positions);
     const size_t absent_count = random.draw_boolean(0.5) ? minority : random.draw_integer(0, minority);
     for (const size_t position : std::span(positions).first(absent_count)) {
-      ServerNode& server = cluster.servers[group * group_size + position];
+      ServerNode& server = cluster.servers[first_server + position];
       spdlog::info("start without {}", server.get_name());
       server.crash();
     }
