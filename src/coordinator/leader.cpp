@@ -106,6 +106,8 @@ void Leader::run_tick(uint64_t tick) {
   witnesses_.check_links(confirmer_.take_sequence());
   group_.check_invariants();
   plans_.observe_group();
+  token_meter_.record_total(context_.get_time(), context_.status.granted_tokens,
+                            uint64_t{group_.config.read_budget} * (group_.readable - group_.slow).size());
   health_ = compute_health();
   if (is_group_busy()) schedule_.record_activity(context_.get_time());
   if (health_ == LeaderHealth::kBlocked) full_disks_ = monitor_.find_full_members();
@@ -502,6 +504,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.awaits_witnesses = awaits_witnesses();
   status.readable = group_.readable;
   status.slow = group_.slow;
+  status.token_use_percent = token_meter_.get_peak_percent();
   status.full_disks = full_disks_;
   status.backlogged = group_.get_backlogged_positions();
   for (const TableSpec& table : group_.tables.get_catalog().tables) {

@@ -7,6 +7,7 @@
 #include "coordinator/mtu_monitor.h"
 #include "coordinator/plan_dispatcher.h"
 #include "coordinator/stable_index_recorder.h"
+#include "coordinator/token_meter.h"
 #include "coordinator/view_writer.h"
 
 namespace batchstore {
@@ -91,6 +92,7 @@ class Leader {
   std::optional<Duration> handover_deadline_;
   uint64_t drain_sequence_ = group_.view.leader_id;
   SnapshotReaper snapshot_reaper_;
+  TokenMeter token_meter_;
   PositionSet full_disks_;  // Of active members that no view is about to evict.
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;  // GroupState::accepts_writes at the last apply_events.

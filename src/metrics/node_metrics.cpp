@@ -80,6 +80,9 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
                     status.awaits_witnesses);
   builder.add_gauge("group_lagging_servers", "Servers in sync that have lost their primaries.",
                     status.view.get_lagging_positions().size());
+  builder.add_gauge("group_token_use_ratio",
+                    "Share of the tokens granted in the busiest of the last 10 seconds.",
+                    status.token_use_percent / 100.0);
   builder.add_gauge("group_unstable_commits", "Commits that not all holders have logged.",
                     status.unstable_commits);
   const double round_seconds = std::chrono::duration<double>(config.get_round_duration()).count();

@@ -74,11 +74,11 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view,
                            readable, slow, unstable_commits, backlog_rounds, plan_requests,
                            plan_request_batches, plan_batches, term_probes, direct_reads, coded_reads,
-                           granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
-                           paused_tables, awaits_silent_holders, hot_copies, copy_reads, copy_loads,
-                           lent_rounds, diverged_servers, drain_sequence, valid_witness_count,
-                           awaits_witnesses, confirmation_time, backlogged)
+                           granted_tokens, token_use_percent, busy_replies, commits, view_changes, evictions,
+                           metadata_errors, planning_time, metadata_error, etcd, has_closed_rows,
+                           topology_hash, full_disks, paused_tables, awaits_silent_holders, hot_copies,
+                           copy_reads, copy_loads, lent_rounds, diverged_servers, drain_sequence,
+                           valid_witness_count, awaits_witnesses, confirmation_time, backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency,

@@ -111,6 +111,7 @@ struct CoordinatorStatus {
   uint64_t direct_reads = 0;
   uint64_t coded_reads = 0;
   uint64_t granted_tokens = 0;
+  uint32_t token_use_percent = 0;  // See TokenMeter::get_peak_percent. Set on a leader only.
   uint64_t busy_replies = 0;
   uint64_t commits = 0;
   uint64_t view_changes = 0;
