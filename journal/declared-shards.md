@@ -38,6 +38,19 @@ rows, columns, grids and TorchRec's irregular blocks need no separate rules.
 The suggested template is still derived from names, but it is only printed if its expansion equals the list, and a wrong one can only cause a refusal.
 `--order numeric` uses the same test, because it promised to refuse gaps. It no longer accepts row offsets as numbers.
 
+## Cost
+
+Three imports each of 400,000 rows of 128 float32 into `replica3`, from the page cache, with the cluster and the importer on the same 2 cores and an `-O1` build:
+
+| input | seconds |
+|---|---|
+| One `.npy` file | 1.5 to 1.7 |
+| A template of 2,000 `.npy` files | 1.6 to 1.9 |
+| 8 row shards with offsets | 1.4 to 1.6 |
+| 8 column shards | 3.3 to 3.6 |
+
+Rows are read in stripe order, so each row takes one `pread` per column shard. Beyond 128 column shards, each read also reopens a file. The refusal of the 2,000 files, with their template, takes 0.08 s.
+
 ## Wrong guesses
 
 - The first design refused an undeclared shape before it looked for gaps. For the second rank's file alone, it then advised `--shape 8,4` instead of naming rows 0 to 3.

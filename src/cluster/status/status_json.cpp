@@ -77,8 +77,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
 uint32_t find_read_budget(const ClusterConfig& config, PoolId pool, const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     const ServerStatus* server = node.get_server_status();
-    // Version 0.5.0 sets neither server_count nor read_budget.
-    if (server == nullptr || server->server_count == 0) continue;
+    if (server == nullptr) continue;
     if (config.get_pool_id(node.node.config->group) != pool) continue;
     if (node.state == NodeState::kInSync && server->read_budget != config.get_read_budget(pool))
       return server->read_budget;
