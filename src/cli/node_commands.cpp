@@ -58,6 +58,8 @@ struct NodeProcess {
     spdlog::set_level(spdlog::level::from_str(options.log_level));
     BATCHSTORE_ASSIGN_OR_RETURN(config, load_cluster_config(options.cluster_file));
     BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));
+    if (has_group(role)) config = narrow_config(config, node.config->group);
+    BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));  // It points into `config`.
     const uint32_t io_thread_count = options.io_thread_count.value_or(
         role == NodeRole::kCoordinator ? choose_io_thread_count(config, *node.config, count_usable_cores())
                                        : 0);

@@ -16,7 +16,7 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
       classes(*layout, config.limits.skipped_holder_percent),
       start_time(now),
       view(first_view),
-      tables(layout),
+      tables(layout, config.own_pool),
       sessions(first_view.members.size()),
       quorum(config, first_view, layout->get_parameters().distance),
       commits(config.limits.remembered_changes, first_view.leader_id),
@@ -29,7 +29,7 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
       next.epoch == next.term && !(next.snapshot_cuts.empty() && next.restore_cuts.empty());
   const bool has_sealed_table =
       inherits_cuts || std::ranges::any_of(catalog.tables, [&](const TableSpec& table) {
-        return has_imported_rows(table.state) && !table.is_snapshot() &&
+        return table.pool == tables.get_pool() && has_imported_rows(table.state) && !table.is_snapshot() &&
                tables.find_visible_table(table.id) == nullptr;
       });
   if (has_sealed_table) seal_epoch = next.epoch;
@@ -48,7 +48,7 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   skip_limit = view.skip_limit;
   quorum.set_views(view, view);
   unsettled_epochs.emplace_back(view.epoch, now);
-  paused_tables = list_paused_tables(catalog, view);
+  paused_tables = list_paused_tables(catalog, view, tables.get_pool());
   switching_tables.clear();
   restore_epoch = find_restore_epoch(view);
   if (restore_epoch == view.epoch) commits.discard_changes();
@@ -253,7 +253,8 @@ CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& pro
           .has_closed_rows = has_closed_rows,
           .stable_epoch = has_unreachable_member ? Epoch{} : stable_epoch,
           .has_uncovered_rows = phase != LeaderPhase::kOpen || !recovery.get_uncovered_classes().empty(),
-          .active_stable_epoch = stable_epoch};
+          .active_stable_epoch = stable_epoch,
+          .pool = tables.get_pool()};
 }
 
 PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const {

@@ -165,7 +165,7 @@ void Leader::apply_events() {
   // Waiting for a tick would lengthen the write pause of a snapshot or restore.
   const Catalog& catalog = context_.catalog.get_catalog();
   if (catalog.generation != group_.tables.get_catalog().generation &&
-      list_paused_tables(catalog, group_.view) != group_.paused_tables)
+      list_paused_tables(catalog, group_.view, group_.tables.get_pool()) != group_.paused_tables)
     propose_view();
 }
 

@@ -116,7 +116,7 @@ absl::Status evict_silent_members(const ClusterConfig& config, const LayoutParam
 }
 
 absl::StatusOr<std::vector<LoggedState>> find_logged_states(const ClusterConfig& config,
-                                                            const LayoutParameters& parameters,
+                                                            const PoolLayouts& layouts,
                                                             const MetadataReplies& replies) {
   std::vector<LoggedState> groups;
   uint32_t group_count = 0;
@@ -126,11 +126,14 @@ absl::StatusOr<std::vector<LoggedState>> find_logged_states(const ClusterConfig&
   }
   for (GroupId group = 0; group < config.group_count; ++group) {
     GroupView& view = groups[group].view;
-    if (view.epoch == 0 && group >= get_active_group_count(config, parameters, group_count)) continue;
+    if (view.epoch == 0 &&
+        group >= get_active_group_count(config, layouts.front()->get_parameters(), group_count))
+      continue;
     BATCHSTORE_RETURN_IF_ERROR(add_error_context(
         fmt::format("cannot rebuild the view of group {}", group),
         view.epoch == 0 ? make_failed_precondition("none of its servers is running with its data")
-                        : evict_silent_members(config, parameters, replies, view.members)));
+                        : evict_silent_members(config, layouts[config.get_pool_id(group)]->get_parameters(),
+                                               replies, view.members)));
   }
   return groups;
 }
@@ -178,12 +181,10 @@ ClusterMetadata make_metadata(std::vector<LoggedState> groups, const ClusterMeta
 
 }  // namespace
 
-absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
-                                                 const LayoutParameters& parameters,
+absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config, const PoolLayouts& layouts,
                                                  const MetadataReplies& replies,
                                                  const ClusterMetadata& stored) {
-  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups,
-                              find_logged_states(config, parameters, replies));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups, find_logged_states(config, layouts, replies));
   for (GroupId group = 0; group < stored.views.size(); ++group) {
     const GroupView& view = groups[group].view;
     GroupView stored_view = stored.views[group];
@@ -196,15 +197,15 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
     if (stored_view.epoch >= view.epoch && !have_diverged(stored_view.get_lineage(), view.get_lineage())) {
       BATCHSTORE_RETURN_IF_ERROR(
           add_error_context(fmt::format("cannot rebuild the view of group {}", group),
-                            evict_silent_members(config, parameters, replies, stored_view.members)));
+                            evict_silent_members(config, layouts[config.get_pool_id(group)]->get_parameters(),
+                                                 replies, stored_view.members)));
     }
   }
   return make_metadata(std::move(groups), {});
 }
 
 absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& config,
-                                                         const LayoutParameters& parameters,
-                                                         MetadataReplies replies,
+                                                         const PoolLayouts& layouts, MetadataReplies replies,
                                                          const ClusterMetadata& stored,
                                                          const Adoption& adoption) {
   BATCHSTORE_RETURN_IF_ERROR(check_empty_servers(config, replies));
@@ -216,8 +217,7 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
     // A server that is not old has logged these from a leader that the others have refused.
     for (Member& member : reply->view.members) member.required_stamp = 0;
   }
-  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups,
-                              find_logged_states(config, parameters, replies));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups, find_logged_states(config, layouts, replies));
   for (GroupId group = 0; group < groups.size(); ++group) {
     LoggedState& state = groups[group];
     state.view.history_id = history_id;

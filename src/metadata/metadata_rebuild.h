@@ -3,8 +3,7 @@
 
 #include <optional>
 
-#include "code/layout.h"
-#include "config/cluster_config.h"
+#include "config/cluster_layout.h"
 #include "protocol/metadata_messages.h"
 
 namespace batchstore {
@@ -20,8 +19,7 @@ using MetadataReplies = std::vector<std::optional<MetadataReply>>;
 
 // Continues the history. Fails if so many servers of a group are silent, empty or old that a later view could
 // be unknown, or if the servers contradict each other or `stored`, which is what etcd still has.
-absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
-                                                 const LayoutParameters& parameters,
+absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config, const PoolLayouts& layouts,
                                                  const MetadataReplies& replies,
                                                  const ClusterMetadata& stored = {});
 
@@ -33,8 +31,7 @@ struct Adoption {
 // Like compute_metadata, but begins a new history at the servers' state, however old that is. Its epochs,
 // generations and table ids exceed those of `stored`, and each table gets a new incarnation.
 absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& config,
-                                                         const LayoutParameters& parameters,
-                                                         MetadataReplies replies,
+                                                         const PoolLayouts& layouts, MetadataReplies replies,
                                                          const ClusterMetadata& stored,
                                                          const Adoption& adoption);
 

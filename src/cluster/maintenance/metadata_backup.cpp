@@ -129,8 +129,8 @@ absl::StatusOr<Catalog> replace_metadata(ClusterSession& session, const std::opt
   const ClusterConfig& config = session.get_config();
   BATCHSTORE_ASSIGN_OR_RETURN(
       const ClusterMetadata metadata,
-      adoption ? compute_adopted_metadata(config, session.get_parameters(), replies, stored, *adoption)
-               : compute_metadata(config, session.get_parameters(), replies, stored));
+      adoption ? compute_adopted_metadata(config, session.get_layouts(), replies, stored, *adoption)
+               : compute_metadata(config, session.get_layouts(), replies, stored));
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index != 0 && !adoption && metadata.views[index - 1].members.empty()) continue;
     const Buffer value = index == 0 ? encode_metadata(CatalogHead{metadata.catalog})

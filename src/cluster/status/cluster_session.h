@@ -20,7 +20,7 @@ class ClusterSession {
   const std::filesystem::path& get_directory() const { return directory_; }
   const ClusterConfig& get_config() const { return config_; }
   const PoolLayouts& get_layouts() const { return layouts_; }
-  const LayoutParameters& get_parameters(GroupId group = 0) const {
+  const LayoutParameters& get_parameters(GroupId group) const {
     return layouts_[config_.get_pool_id(group)]->get_parameters();
   }
   AdminClient& get_client() { return *client_; }

@@ -21,7 +21,7 @@ class MetadataRebuild : public testing::Test {
   }
 
   absl::StatusOr<ClusterMetadata> compute_result() const {
-    return compute_metadata(config, make_layout("simplex7", 0).value()->get_parameters(), replies);
+    return compute_metadata(config, {make_layout("simplex7", 0).value()}, replies);
   }
 
   ClusterConfig config{.layout_server_count = 7, .group_count = 1};
@@ -68,7 +68,7 @@ TEST_F(MetadataRebuild, NamesTheSmallerOfTwoDivergedSides) {
 }
 
 TEST_F(MetadataRebuild, GoesBackInTimeOnlyInAnAdoption) {
-  const LayoutParameters parameters = make_layout("simplex7", 0).value()->get_parameters();
+  const PoolLayouts layouts{make_layout("simplex7", 0).value()};
   for (std::optional<MetadataReply>& reply : replies) {
     reply->complete_index = make_stamp(5, 1);
     reply->log_stamp = make_stamp(5, 1);
@@ -76,22 +76,22 @@ TEST_F(MetadataRebuild, GoesBackInTimeOnlyInAnAdoption) {
   ClusterMetadata stored{{replies[0]->view}, {.generation = 9000, .next_table_id = 8000}};
   stored.views[0].epoch = 7000;
   for (Member& member : stored.views[0].members) member.required_stamp = make_stamp(5, 2);
-  EXPECT_THAT(compute_metadata(config, parameters, replies, stored).status().ToString(),
+  EXPECT_THAT(compute_metadata(config, layouts, replies, stored).status().ToString(),
               testing::HasSubstr("adopt-copy"));
 
-  const ClusterMetadata adopted = compute_adopted_metadata(config, parameters, replies, stored, {}).value();
+  const ClusterMetadata adopted = compute_adopted_metadata(config, layouts, replies, stored, {}).value();
   EXPECT_GT(adopted.views[0].history_id, 0);
   EXPECT_GT(adopted.views[0].epoch, 7000);
   EXPECT_GT(adopted.catalog.generation, 9000);
   EXPECT_GE(adopted.catalog.next_table_id, 8000);
-  EXPECT_THAT(compute_metadata(config, parameters, replies, adopted).status().ToString(),
+  EXPECT_THAT(compute_metadata(config, layouts, replies, adopted).status().ToString(),
               testing::HasSubstr("an earlier history than etcd"));
-  const GroupView again = compute_adopted_metadata(config, parameters, replies, adopted, {}).value().views[0];
+  const GroupView again = compute_adopted_metadata(config, layouts, replies, adopted, {}).value().views[0];
   EXPECT_GT(again.history_id, adopted.views[0].history_id);
   EXPECT_TRUE(have_diverged(again.get_lineage(), adopted.views[0].get_lineage()));
 
   replies[0]->stable_index = replies[0]->complete_index = make_stamp(5, 2);
-  EXPECT_THAT(compute_adopted_metadata(config, parameters, replies, stored, {}).status().ToString(),
+  EXPECT_THAT(compute_adopted_metadata(config, layouts, replies, stored, {}).status().ToString(),
               testing::HasSubstr("the data directories of: s0"));
 }
 
