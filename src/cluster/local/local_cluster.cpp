@@ -171,8 +171,8 @@ absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& r
 // Keeps the logs, which explain the failure.
 void remove_new_cluster(const std::filesystem::path& directory) {
   std::error_code ignored_error;
-  for (const char* name :
-       {kClusterFileName, kNodesDirectoryName, kSecretsDirectoryName, kPortOwnerFileName}) {
+  for (const char* name : {kClusterFileName, kNodesDirectoryName, kSecretsDirectoryName, kStateDirectoryName,
+                           kPortOwnerFileName}) {
     std::filesystem::remove_all(directory / name, ignored_error);
   }
 }

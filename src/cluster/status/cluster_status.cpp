@@ -122,7 +122,8 @@ void summarize_metadata(ClusterStatus& status) {
     status.etcd.endpoint_count = std::max(status.etcd.endpoint_count, reply->etcd.endpoint_count);
     status.etcd.add_problems(reply->etcd);
     GroupStatus& group = status.groups[node.node.config->group];
-    if (!group.leader && group.metadata_error.empty()) group.metadata_error = reply->metadata_error;
+    const bool is_relevant = !group.leader || (reply->is_leader && !group.is_serving());
+    if (is_relevant && group.metadata_error.empty()) group.metadata_error = reply->metadata_error;
   }
 }
 
@@ -246,11 +247,11 @@ absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
             ? fmt::format("; it must reach the first {} of cluster.toml", leader.view.witness_count)
             : advice));
   }
-  std::string cause;
+  std::string cause = state.metadata_error.empty() ? "" : "; " + state.metadata_error;
   if (!leader.backlogged.empty()) {
-    cause = "; " + describe_write_backlog(leader.view, leader.backlogged, [&](ServerId server) {
-              return status.nodes[server].node.get_name();
-            });
+    cause += "; " + describe_write_backlog(leader.view, leader.backlogged, [&](ServerId server) {
+               return status.nodes[server].node.get_name();
+             });
   }
   return absl::UnavailableError(fmt::format(
       "group {} accepts no {} of some or all rows, with {} of {} servers in sync{}", group,

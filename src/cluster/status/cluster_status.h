@@ -49,7 +49,7 @@ struct GroupStatus {
   uint32_t in_sync_count = 0;
   uint32_t current_batch_size = 0;  // t minus the positions not in sync or slow; 0 while reads are refused.
   GroupTolerance tolerance;
-  std::string metadata_error;  // Why no standby leads, if the cause is etcd's content.
+  std::string metadata_error;  // Why the group does not serve, if etcd's content or old stores are the cause.
   // A table with a row that the readable servers cannot decode without the symbols that they report as
   // missing.
   std::optional<std::string> unreadable_table;
