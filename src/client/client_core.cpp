@@ -101,7 +101,7 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
   return state_->start_table_call<client::WriteCall>(
       Role::kWriter, deadline, entry, entry,
       client::WriteArguments{
-          kind, ids, rows, expected_version, versions, {}, incarnation.value_or(table.restore_generation)},
+          kind, ids, rows, expected_version, versions, {}, incarnation.value_or(table.incarnation)},
       std::move(on_complete));
 }
 
@@ -112,7 +112,7 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
   return state_->start_table_call<client::WriteCall>(
       Role::kWriter, deadline, entry, entry,
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update,
-                             incarnation.value_or(table.restore_generation)},
+                             incarnation.value_or(table.incarnation)},
       std::move(on_complete));
 }
 

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace batchstore {
-namespace {
-
-// Consecutive restores take longer than a write's default timeout to replace this many entries.
-constexpr size_t kMaxEarlierRestoreCount = 32;
-
-}  // namespace
 
 GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const ClusterConfig& config,
                        const GroupView& first_view, Duration now)
@@ -33,13 +27,6 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
                tables.find_visible_table(table.id) == nullptr;
       });
   if (has_sealed_table) seal_epoch = next.epoch;
-  const uint64_t generation = tables.get_catalog().generation;
-  if (std::ranges::any_of(catalog.tables,
-                          [&](const TableSpec& table) { return table.restore_generation > generation; })) {
-    if (earlier_restore_times.size() == kMaxEarlierRestoreCount) earlier_restore_times.pop_front();
-    if (generation != 0) earlier_restore_times.emplace_back(generation, restore_time);
-    restore_time = now;
-  }
   view = next;
   tables.set_catalog(catalog);
   active = view.get_active_positions();
@@ -230,16 +217,6 @@ bool GroupState::accepts_writes() const {
     if (view.members[position].accepts_empty_disk()) return false;
   }
   return !is_throttled();
-}
-
-CatalogProgress GroupState::get_catalog_progress(Duration now) const {
-  const auto get_age = [&](Duration time) {
-    return static_cast<uint32_t>(std::min<int64_t>((now - time) / std::chrono::milliseconds(1), UINT32_MAX));
-  };
-  CatalogProgress progress{tables.get_catalog().generation, get_age(restore_time)};
-  for (const auto& [generation, time] : earlier_restore_times)
-    progress.earlier_ages.push_back({generation, get_age(time)});
-  return progress;
 }
 
 CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& proposed) const {

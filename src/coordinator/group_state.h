@@ -71,7 +71,6 @@ struct GroupState {
   // Returns whether a member's retained deltas or the unstable commits are at their limit.
   bool is_throttled() const;
   bool accepts_writes() const;
-  CatalogProgress get_catalog_progress(Duration now) const;
   CutConditions get_cut_conditions(GroupId group, const GroupView& proposed) const;
   // Returns the positions that do not count as a copy of every row in `candidate`.
   PositionSet get_outdated_positions(const GroupView& candidate) const;
@@ -89,9 +88,6 @@ struct GroupState {
   absl::flat_hash_set<TableId> paused_tables;     // Their commits wait for a snapshot or a restore.
   absl::flat_hash_set<TableId> switching_tables;  // The view being written makes their restores final.
   Epoch restore_epoch = 0;                        // In which a table was last switched to a snapshot.
-  Duration restore_time = start_time;             // Since when this leader knows all restores of its catalog.
-  // Each previous restore_time, with the last catalog generation that had it.
-  std::deque<std::pair<uint64_t, Duration>> earlier_restore_times;
   uint64_t previous_leader_id = 0;
 
   PositionSet active;

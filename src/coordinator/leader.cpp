@@ -32,7 +32,6 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
         [copies](const CommitEntry& commit) { copies->record_commit(commit); });
   }
   install_view(first_view);
-  group_.restore_time = context.links.find_restore_time(first_view.catalog);
   send_heartbeats(group_.active | group_.unreachable);
   slice_timer_->set_deadline(slice_time_);
 }
@@ -445,7 +444,7 @@ void Leader::handle_view_request(ConnectionId connection, const ViewRequest& req
                                         .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
                                         .view = group_.view,
                                         .commit_index = group_.commits.get_commit_index(),
-                                        .catalog_progress = group_.get_catalog_progress(context_.get_time()),
+                                        .catalog_generation = group_.tables.get_catalog().generation,
                                         .backlogged = group_.get_backlogged_positions()});
   };
   group_.phase == LeaderPhase::kFencing ? confirmer_.confirm_term(0, send_view) : send_view(is_leading());

@@ -90,21 +90,7 @@ void ServerLinks::record_probe_reply(ServerId server, const LeaderProbeReply& re
   if (reply.durable_stamp != 0)
     environment_.log_stamps.raise_stamp(server, reply.history_id, reply.durable_stamp);
   link.probe_reply_time = environment_.runtime.get_time();
-  if (reply.catalog_version != link.probe_reply.catalog_version) link.catalog_time = link.probe_reply_time;
   link.probe_reply = reply;
-}
-
-Duration ServerLinks::find_restore_time(const Catalog& catalog) const {
-  uint64_t restore_generation = 1;  // A link without a reply has generation 0.
-  for (const TableSpec& table : catalog.tables)
-    restore_generation = std::max(restore_generation, table.restore_generation);
-  Duration time = environment_.runtime.get_time();
-  for (const auto& [server, link] : links_) {
-    const CatalogVersion& version = link.probe_reply.catalog_version;
-    if (version.generation >= restore_generation && catalog.includes_change(version))
-      time = std::min(time, link.catalog_time);
-  }
-  return time;
 }
 
 void ServerLinks::set_lineage(Lineage lineage) {

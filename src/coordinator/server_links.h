@@ -21,8 +21,7 @@ struct ServerLink {
   Duration connect_time{};
   LeaderProbeReply probe_reply;
   Duration probe_reply_time{};
-  Duration catalog_time{};  // Of the first reply with probe_reply.catalog_version.
-  Lineage lineage;          // The last one that a reply on this connection had.
+  Lineage lineage;  // The last one that a reply on this connection had.
   // The last reply came from another history than this coordinator's term, and was ignored.
   bool has_diverged = false;
 
@@ -40,8 +39,6 @@ class ServerLinks {
   bool contains(ServerId server) const { return links_.contains(server); }
   const ServerLink& get_link(ServerId server) const { return links_.at(server); }
   std::optional<ServerId> find_server(ConnectionId connection) const;
-  // Returns the earliest time at which a server is known to have had all restores of `catalog`, or else now.
-  Duration find_restore_time(const Catalog& catalog) const;
 
   // The first frame of each connection.
   const TopologyFrame& get_topology() const { return topology_; }

@@ -11,7 +11,7 @@ bool is_in_catalog(const Catalog& catalog, TableId id) {
 
 bool lacks_restore_cut(const TableSpec& table, const GroupView& view) {
   return table.restore_source_id != 0 && std::ranges::none_of(view.restore_cuts, [&](const RestoreCut& cut) {
-           return cut.table == table.id && cut.generation == table.restore_generation;
+           return cut.table == table.id && cut.generation == table.incarnation;
          });
 }
 
@@ -54,7 +54,7 @@ void update_restore_cuts(const Catalog& catalog, const CutConditions& conditions
     if (source == nullptr) continue;
     view.restore_cuts.push_back({.snapshot = source->snapshot,
                                  .table = table.id,
-                                 .generation = table.restore_generation,
+                                 .generation = table.incarnation,
                                  .first_epoch = source->epoch,
                                  .end_epoch = conditions.epoch});
   }
@@ -97,14 +97,14 @@ Epoch find_restore_epoch(const GroupView& view) {
 GenerationRange find_generation_range(const Catalog& catalog, const GroupView& view, TableId table) {
   const TableSpec* const spec = catalog.find_table(table);
   if (spec == nullptr || spec->is_snapshot()) return {};
-  uint64_t switched_generation = spec->restore_generation;
+  uint64_t switched_generation = spec->incarnation;
   if (spec->restore_source_id != 0) {
     const auto cut = std::ranges::find_if(
         view.restore_cuts, [&](const RestoreCut& other) { return other.table == table && other.is_final; });
     switched_generation = cut == view.restore_cuts.end() ? 0 : cut->generation;
   }
   return {switched_generation,
-          switched_generation < spec->restore_generation ? spec->restore_generation - 1 : catalog.generation};
+          switched_generation < spec->incarnation ? spec->incarnation - 1 : catalog.generation};
 }
 
 std::vector<uint64_t> SnapshotReaper::list_abandoned_snapshots(const Catalog& catalog, const GroupView& view,

@@ -206,7 +206,7 @@ void GroupRelay::handle_leader_change() {
     client->send_now(ViewReply{.request_id = request.request_id,
                                .view = leader_.get_view(),
                                .commit_index = leader_.get_commit_index(),
-                               .catalog_progress = leader_.get_catalog_progress(),
+                               .catalog_generation = leader_.get_catalog_generation(),
                                .group = group_,
                                .backlogged = leader_.get_backlogged_positions()});
     return true;

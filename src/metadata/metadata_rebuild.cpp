@@ -242,7 +242,7 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
   // As after a restore, no write through a handle of an earlier history applies.
   for (TableSpec& table : metadata.catalog.tables) {
     if (table.is_snapshot() || !is_published(table.state) || table.restore_source_id != 0) continue;
-    table.generation = table.restore_generation = metadata.catalog.generation;
+    table.generation = table.incarnation = metadata.catalog.generation;
   }
   return metadata;
 }

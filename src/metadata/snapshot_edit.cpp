@@ -89,7 +89,7 @@ void begin_state_restores(Catalog& catalog, TableId table_id, TableId snapshot_i
       return other.parent_id == snapshot_id && other.source_id == state.id;
     });
     state.restore_source_id = source == catalog.tables.end() ? 0 : source->id;
-    state.restore_generation = catalog.generation + 1;
+    state.incarnation = catalog.generation + 1;
   }
   std::erase_if(catalog.tables, [&](const TableSpec& other) {
     return (other.parent_id == table_id && other.restore_source_id == 0) ||
@@ -122,7 +122,7 @@ CatalogReply restore_snapshot(Catalog& catalog, const NamedSnapshot& request) {
                          table->name, other.name);
   }
   table->restore_source_id = snapshot->id;
-  table->restore_generation = catalog.generation + 1;
+  table->incarnation = catalog.generation + 1;
   begin_state_restores(catalog, table->id, snapshot->id);
   return {};
 }

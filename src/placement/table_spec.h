@@ -61,9 +61,9 @@ struct TableSpec {
   std::vector<TableExtent> extents;
   // In an import: a published table of this name is dropped in the step that publishes this one.
   bool replaces_existing = false;
-  TableId source_id = 0;            // Nonzero for a snapshot of that table.
-  TableId restore_source_id = 0;    // Nonzero until every group has restored this table from that snapshot.
-  uint64_t restore_generation = 0;  // Of the catalog in which the last restore began.
+  TableId source_id = 0;          // Nonzero for a snapshot of that table.
+  TableId restore_source_id = 0;  // Nonzero until every group has restored this table from that snapshot.
+  uint64_t incarnation = 0;  // The generation of the catalog in which the last restore began. Writes name it.
   // Nonzero for a temporary snapshot, which is dropped when no client has renewed its lease for so long, when
   // all have released it, or with its table.
   uint32_t lease_milliseconds = 0;
@@ -78,7 +78,7 @@ struct TableSpec {
   // If the cluster has a step to take on this table, returns the generation of the last one. It identifies
   // the operation, all of whose tables advance together.
   std::optional<uint64_t> get_pending_generation() const {
-    if (restore_source_id != 0) return restore_generation;
+    if (restore_source_id != 0) return incarnation;
     if (is_published(state) || state == TableState::kImporting) return std::nullopt;
     return generation;
   }

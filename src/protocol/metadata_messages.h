@@ -31,30 +31,15 @@ struct ViewRequest {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 
-// All restores up to the catalog `generation` began at least `milliseconds` ago.
-struct RestoreAge {
-  uint64_t generation = 0;
-  uint32_t milliseconds = 0;
-};
-BATCHSTORE_DECLARE_PROTOBUF(RestoreAge);
-
-// How far a group has applied the catalog. 0 if that is not known now.
-struct CatalogProgress {
-  uint64_t served_generation = 0;         // This leader and all later ones serve that catalog or a newer one.
-  uint32_t restore_age_milliseconds = 0;  // All restores of that catalog began at least this long ago.
-  std::vector<RestoreAge> earlier_ages;   // Of the catalogs that preceded the latest restores, oldest first.
-};
-BATCHSTORE_DECLARE_PROTOBUF(CatalogProgress);
-
 struct ViewReply {
   static constexpr MessageType kType = MessageType::kViewReply;
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;  // kOk, kRetry or kNotLeader.
   GroupView view;
   CommitIndex commit_index = 0;
-  CatalogProgress catalog_progress;
-  GroupId group = 0;       // Set by a gateway.
-  PositionSet backlogged;  // Their retained deltas pause the group's writes.
+  uint64_t catalog_generation = 0;  // This leader and all later ones serve that catalog or a newer one.
+  GroupId group = 0;                // Set by a gateway.
+  PositionSet backlogged;           // Their retained deltas pause the group's writes.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewReply);
 

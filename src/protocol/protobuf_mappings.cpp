@@ -26,7 +26,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
-                           restore_source_id, restore_generation, lease_milliseconds, released_parts, pool,
+                           restore_source_id, incarnation, lease_milliseconds, released_parts, pool,
                            pool_name)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
@@ -36,11 +36,7 @@ BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, follows_silence)
 
-BATCHSTORE_DEFINE_PROTOBUF(RestoreAge, generation, milliseconds)
-
-BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milliseconds, earlier_ages)
-
-BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group,
+BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_generation, group,
                            backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index, stable_index, log_stamp)

@@ -23,7 +23,7 @@ BATCHSTORE_DECLARE_PROTOBUF(SnapshotCut);
 struct RestoreCut {
   TableId snapshot = 0;
   TableId table = 0;
-  uint64_t generation = 0;  // TableSpec::restore_generation.
+  uint64_t generation = 0;  // TableSpec::incarnation.
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
   bool is_final = false;

@@ -84,11 +84,8 @@ add_model_instance(snapshots snapshot_and_rebuilds MACROS EVICTIONS=2
 add_model_instance(snapshots snapshot_and_repair MACROS REPAIRS=1 SKIP_LIMIT=1
   RULES COPY_WITH_WHOLE_LOG COPY_BEFORE_REPAIR REPAIR_WITHIN_VIEW PUBLISH_IF_STABLE)
 add_model_instance(abandoned_restore abandoned_restore RULES LOAD_RESTORED END_CAUGHT_UP FORGET_COMPARED)
-add_model_instance(restore_order restore_and_takeover MACROS TAKEOVERS=1
-  RULES DELAY_RESTORE LIMIT_GENERATION USE_CALL_TIME AGE_AFTER_TAKEOVER CHECK_GENERATION REPORT_AGE
-        REQUIRE_FRESH_VIEW AWAIT_VIEW_EXPIRY)
-add_model_instance(restore_order two_restores MACROS RESTORES=2 END_TIME=8 RULES AGE_OF_LAST)
-add_model_instance(restore_order other_table MACROS RESTORES=2 OTHER_TABLE END_TIME=8 RULES REPORT_EARLIER_AGE)
+add_model_instance(restore_order restore_order
+  RULES REFUSE_EARLIER DEFER_LATER RETRY_LATER CHECK_BEFORE_EDIT PAUSE_WRITES NAME_AT_CALL)
 
 add_model_instance(relay relayed_write MACROS ATTEMPTS=5
   RULES KEEP_REQUEST_ID KEEP_SINCE REFUSE_UNSENT DOUBT_AT_FAILURE PASS_RESULT_ONCE SINCE_IF_SETTLED)
@@ -131,4 +128,3 @@ add_model_instance(confirmation three_terms_and_replaced_witness LARGE MACROS TE
 add_model_instance(gateway gateway_with_all_parts LARGE MACROS WATERMARKS=1 CACHE=1 HEDGES=1)
 add_model_instance(snapshots restore_and_repair LARGE MACROS RESTORE REPAIRS=1 SKIP_LIMIT=1)
 add_model_instance(snapshots restore_and_rebuilds LARGE MACROS RESTORE EVICTIONS=2 WRITES=3)
-add_model_instance(restore_order two_restores_and_takeover LARGE MACROS RESTORES=2 TAKEOVERS=1 END_TIME=10)

@@ -75,8 +75,7 @@ Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Res
                          const TableSpec* parent, bool follows_name,
                          std::shared_ptr<HandleIncarnation> incarnation) {
   if (!spec.ok()) return spec.get_status();
-  if (!incarnation)
-    incarnation = std::make_shared<HandleIncarnation>(spec->creation_id, spec->restore_generation);
+  if (!incarnation) incarnation = std::make_shared<HandleIncarnation>(spec->creation_id, spec->incarnation);
   return Table(std::make_shared<Table::State>(Table::State{
       client, std::make_shared<client::TableBinding>(*spec, parent, follows_name), std::move(incarnation)}));
 }

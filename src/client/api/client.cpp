@@ -154,7 +154,7 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
   return make_table(
       state_, table, nullptr, options.follows_name,
       std::make_shared<client::HandleIncarnation>(
-          table->creation_id, options.incarnation.value_or(table->restore_generation), acceptance_count));
+          table->creation_id, options.incarnation.value_or(table->incarnation), acceptance_count));
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
@@ -240,7 +240,7 @@ Status Table::refresh_info() const {
       std::ranges::find(*tables, spec->parent_id != 0 ? spec->parent_id : spec->id, &TableSpec::id);
   if (table != tables->end())
     incarnations.set_incarnation(*state_->incarnation,
-                                 {table->creation_id, table->restore_generation, acceptance_count});
+                                 {table->creation_id, table->incarnation, acceptance_count});
   return {};
 }
 

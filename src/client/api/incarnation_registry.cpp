@@ -27,7 +27,7 @@ void IncarnationRegistry::accept_incarnations(std::span<const TableSpec> tables)
   ++acceptance_count_;
   for (const TableSpec& table : tables) {
     if (table.parent_id == 0 && !table.is_snapshot())
-      accepted_[table.creation_id] = {table.creation_id, table.restore_generation, acceptance_count_};
+      accepted_[table.creation_id] = {table.creation_id, table.incarnation, acceptance_count_};
   }
 }
 

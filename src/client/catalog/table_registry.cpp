@@ -69,7 +69,7 @@ void TableRegistry::on_topology_change() {
 
 void TableRegistry::on_view_change(GroupId group) {
   const LeaderLink& leader = groups_[group]->get_leader();
-  const uint64_t generation = leader.get_catalog_progress().served_generation;
+  const uint64_t generation = leader.get_catalog_generation();
   checked_leader_ids_.resize(groups_.size());
   const uint64_t previous_leader_id = std::exchange(checked_leader_ids_[group], leader.get_view().leader_id);
   if (previous_leader_id == leader.get_view().leader_id) return;

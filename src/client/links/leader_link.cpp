@@ -191,7 +191,7 @@ void LeaderLink::replace_leader(CoordinatorLink* leader) {
   if (leader_ != nullptr) ++context_.leader_loss_count;
   leader_ = nullptr;
   is_leader_recovering_ = false;
-  catalog_progress_ = {};
+  catalog_generation_ = 0;
   for (auto& [request_id, on_reply] : std::exchange(requests_, {})) on_reply({});
   if (is_direct()) plans_->lose_route();
   leader_ = leader;
@@ -249,7 +249,7 @@ void LeaderLink::install_view(const ViewReply& reply, Duration request_time) {
   if (!is_same_leader || reply.view.epoch >= view_.epoch) view_ = reply.view;
   view_arrival_time_ = context_.runtime.get_time();
   view_time_ = request_time;
-  catalog_progress_ = reply.catalog_progress;
+  catalog_generation_ = reply.catalog_generation;
   backlogged_ = reply.backlogged;
   record_commit_index(reply.commit_index);
   needs_view_ = false;

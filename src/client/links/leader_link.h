@@ -62,7 +62,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   const TopologyFrame& get_view_topology() const { return *view_topology_; }
 
   // As of the last ViewReply.
-  const CatalogProgress& get_catalog_progress() const { return catalog_progress_; }
+  uint64_t get_catalog_generation() const { return catalog_generation_; }
   const PositionSet& get_backlogged_positions() const { return backlogged_; }
 
   void record_commit_index(CommitIndex index);
@@ -132,7 +132,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   std::shared_ptr<const TopologyFrame> view_topology_;
   Duration view_time_ = Duration::min();
   Duration view_arrival_time_ = Duration::min();
-  CatalogProgress catalog_progress_;
+  uint64_t catalog_generation_ = 0;
   PositionSet backlogged_;
   CommitIndex commit_index_ = 0;
   Duration commit_index_time_ = Duration::min();

@@ -66,8 +66,7 @@ void WriteCall::verify_incarnation() {
     call->is_reading_catalog_ = false;
     if (!reply.ok() || reply->is_cached) return;
     const TableSpec* const table = reply->catalog.find_table(call->operation_.table);
-    call->is_incarnation_undone_ =
-        table != nullptr && table->restore_generation != call->operation_.incarnation;
+    call->is_incarnation_undone_ = table != nullptr && table->incarnation != call->operation_.incarnation;
   };
   is_reading_catalog_ = true;
   context_.calls.start_call(

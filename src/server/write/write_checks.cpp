@@ -28,8 +28,8 @@ RowKey get_row_key(const TableEntry& table, uint64_t row) {
 
 ReplyCode check_table_version(const TableSpec& table, const WriteOperation& operation) {
   if (!has_identity(table, operation.creation_id)) return ReplyCode::kUnknownTable;
-  if (operation.incarnation < table.restore_generation) return ReplyCode::kEarlierIncarnation;
-  return operation.incarnation > table.restore_generation ? ReplyCode::kLaterIncarnation : ReplyCode::kOk;
+  if (operation.incarnation < table.incarnation) return ReplyCode::kEarlierIncarnation;
+  return operation.incarnation > table.incarnation ? ReplyCode::kLaterIncarnation : ReplyCode::kOk;
 }
 
 ReplyCode check_operation(const ServerContext& context, const WriteOperation& operation) {

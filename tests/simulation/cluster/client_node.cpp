@@ -139,7 +139,7 @@ void ClientNode::start_restore(TableSpec& table, const std::string& name, Durati
   start_command(RestoreSnapshots{{{table, name}}}, timeout,
                 [&table, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
                   if (const TableSpec* entry = catalog.ok() ? catalog->find_table(table.id) : nullptr)
-                    table.restore_generation = entry->restore_generation;
+                    table.incarnation = entry->incarnation;
                   on_complete(catalog.get_status());
                 });
 }

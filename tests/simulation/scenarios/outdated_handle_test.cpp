@@ -13,7 +13,7 @@ TEST_F(OutdatedHandle, WritesNothingAcrossARestoreOfALowerGeneration) {
   create_source({.row_count = 4, .dimension = 1});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
   create_snapshot("saved");
-  source_.restore_generation = 1000;
+  source_.incarnation = 1000;
   intercept_frames(MessageType::kWriteRequest, FrameAction::kHold);
   const PendingCall put = start_put(ids_, 2);
   wait_for_interception();
@@ -26,7 +26,7 @@ TEST_F(OutdatedHandle, WritesNothingAcrossARestoreOfALowerGeneration) {
 TEST_F(OutdatedHandle, WritesOnlyAfterItHasAdoptedTheLowerIncarnation) {
   start_cluster({});
   create_source({.row_count = 4, .dimension = 1});
-  source_.restore_generation = 1000;
+  source_.incarnation = 1000;
   const PendingCall put = start_put(ids_, 1);
   run_for(1s);
   ASSERT_TRUE(put->has_value());

@@ -125,7 +125,7 @@ void SnapshotWorkload::continue_restore(Step step) {
   const Catalog catalog = cluster_.get_catalog();
   const TableSpec& first_table = *catalog.find_table(restore_->snapshots.front()->spec.source_id);
   if (restore_->attempt_count == 1 && !restore_->is_repeated &&
-      first_table.restore_generation > restore_->initial_generation) {
+      first_table.incarnation > restore_->initial_generation) {
     if (!restore_->is_adopted) adopt_restore(catalog);
     if (first_table.restore_source_id == 0) restore_.reset();
     return step.on_complete(Status{});
@@ -161,8 +161,7 @@ void SnapshotWorkload::schedule_stale_write(ClientNode& client) {
   SimulatedRuntime& runtime = client.get_process()->get_runtime();
   const Duration delay = random_.draw_log_duration(std::chrono::milliseconds(1), std::chrono::seconds(5));
   runtime.schedule_after(delay, [this, ids, &table, &client, &runtime, spec = table.spec] {
-    const bool is_stale =
-        table.spec.restore_generation != spec.restore_generation && allows_call(table, false);
+    const bool is_stale = table.spec.incarnation != spec.incarnation && allows_call(table, false);
     const auto rows = std::make_shared<Buffer>(ids->size() * get_row_bytes(spec.options), std::byte{0x5a});
     const CallId call = client.get_core().write_rows(
         spec, WriteKind::kPut, *ids, *rows, 0, {}, runtime.get_time() + kRecoveryTimeout,
@@ -203,8 +202,7 @@ void SnapshotWorkload::adopt_restore(const Catalog& catalog) {
   restore_->is_adopted = true;
   for (const Snapshot* snapshot : restore_->snapshots) {
     spdlog::info("adopting the restore of {}", snapshot->spec.name);
-    snapshot->table->spec.restore_generation =
-        catalog.find_table(snapshot->spec.source_id)->restore_generation;
+    snapshot->table->spec.incarnation = catalog.find_table(snapshot->spec.source_id)->incarnation;
     for (auto& [id, row] : snapshot->table->rows) {
       const auto read = snapshot->first_reads.find(id);
       const Version version = read == snapshot->first_reads.end() ? snapshot->table->get_initial_version(id)

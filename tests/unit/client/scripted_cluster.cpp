@@ -42,8 +42,7 @@ void ScriptedCluster::run_for(Duration duration) {
     for (const auto& [connection, host, request] : network_.take_messages<ViewRequest>()) {
       if (silent_hosts_.contains(host)) continue;
       const ReplyCode code = host == leader_ ? ReplyCode::kOk : ReplyCode::kNotLeader;
-      network_.deliver_message(
-          connection, ViewReply{request.request_id, code, view_, commit_index_, {.served_generation = 1}});
+      network_.deliver_message(connection, ViewReply{request.request_id, code, view_, commit_index_, 1});
     }
   }
 }

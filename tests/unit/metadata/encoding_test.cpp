@@ -88,13 +88,12 @@ TEST(GoldenEncoding, Topology) {
 
 TEST(GoldenEncoding, ViewAndCatalogMessages) {
   expect_encoding(ViewRequest{.request_id = 5}, "0805");
-  expect_encoding(
-      ViewReply{.request_id = 5,
-                .code = ReplyCode::kRetry,
-                .view = make_sample_view(),
-                .commit_index = 8,
-                .catalog_progress = {2}},
-      "080510021a22080910071803214d000000000000002a0e080410011805200628828080805032010820082a020802");
+  expect_encoding(ViewReply{.request_id = 5,
+                            .code = ReplyCode::kRetry,
+                            .view = make_sample_view(),
+                            .commit_index = 8,
+                            .catalog_generation = 2},
+                  "080510021a22080910071803214d000000000000002a0e080410011805200628828080805032010820082802");
   expect_encoding(CatalogRequest{.request_id = 5, .command = DropTable{make_sample_table()}},
                   "0805121c08051218140000000a1208031163000000000000001a056974656d73");
   expect_encoding(
