@@ -159,7 +159,8 @@ absl::Status check_empty_servers(const ClusterConfig& config, const MetadataRepl
 }
 
 // The counters of the result also exceed those of `floor`.
-ClusterMetadata make_metadata(std::vector<LoggedState> groups, const ClusterMetadata& floor) {
+ClusterMetadata make_metadata(const ClusterConfig& config, std::vector<LoggedState> groups,
+                              const ClusterMetadata& floor) {
   ClusterMetadata metadata{.catalog = merge_catalogs(groups)};
   Catalog& catalog = metadata.catalog;
   catalog.generation = std::max(catalog.generation, floor.catalog.generation) + kCounterMargin;
@@ -175,6 +176,8 @@ ClusterMetadata make_metadata(std::vector<LoggedState> groups, const ClusterMeta
     if (group < floor.views.size()) view.epoch = std::max(view.epoch, floor.views[group].epoch);
     view.term = view.epoch += kCounterMargin;
     view.leader_id = 0;
+    // A leader may have added the witnesses in a view that no server has logged.
+    view.witness_count = config.witnesses.size();
   }
   return metadata;
 }
@@ -201,7 +204,7 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config, co
                                                  replies, stored_view.members)));
     }
   }
-  return make_metadata(std::move(groups), {});
+  return make_metadata(config, std::move(groups), {});
 }
 
 absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& config,
@@ -238,7 +241,7 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
   }
   ClusterMetadata floor = stored;
   floor.catalog.generation = std::max(floor.catalog.generation, history_id);
-  ClusterMetadata metadata = make_metadata(std::move(groups), floor);
+  ClusterMetadata metadata = make_metadata(config, std::move(groups), floor);
   // As after a restore, no write through a handle of an earlier history applies.
   for (TableSpec& table : metadata.catalog.tables) {
     if (table.is_snapshot() || !is_published(table.state) || table.restore_source_id != 0) continue;

@@ -21,8 +21,20 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     assert (plan["code"], plan["servers"], len(plan["groups"])) == ("simplex15,simplex15", 480, 2)
     assert plan["gateways"] == 8
     for group in plan["groups"]:
-        assert group["host_losses"] == {"survived": 2, "servers": 6, "writes": 9, "coordinators": 2, "data": 12}
-        assert group["rack_losses"] == {"survived": 2, "servers": 1, "writes": 2, "coordinators": 2, "data": 2}
+        assert group["host_losses"] == {
+            "survived": 2,
+            "servers": 6,
+            "writes": 9,
+            "coordinators": 2,
+            "data": 12,
+        }
+        assert group["rack_losses"] == {
+            "survived": 2,
+            "servers": 1,
+            "writes": 2,
+            "coordinators": 2,
+            "data": 2,
+        }
     assert "already holds a cluster" in get_error(*arguments)
 
 
@@ -72,7 +84,7 @@ def test_plan_never_replaces_a_secret(tmp_path):
 def test_systemd_accepts_the_units(tmp_path):
     cluster = plan_cluster(tmp_path, "a 3\n")
     units = sorted((cluster.directory / "systemd").iterdir())
-    assert len(units) == 4
+    assert len(units) == 5
     for unit in units:
         # systemd-analyze checks that the executable exists.
         unit.write_text(unit.read_text().replace("/opt/batchstore/bin/batchstore", f'"{EXECUTABLE}"'))

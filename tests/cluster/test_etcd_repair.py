@@ -42,7 +42,7 @@ def replace_etcd(cluster):
     for member in members:
         shutil.rmtree(member["data_dir"])
     cluster.run_command("start-node", *names)
-    wait_until(lambda: list_names(cluster, state="up") == names, "etcd is up")
+    wait_until(lambda: list_names(cluster, role="etcd", state="up") == names, "etcd is up")
 
 
 def test_a_surviving_member_restores_an_etcd_that_lost_its_quorum(cluster, tmp_path):

@@ -116,7 +116,12 @@ def test_a_dead_host_is_replaced_at_another_address(cluster, tmp_path, hosts, ss
     for _ in range(2):
         cluster.run_command(*replace)
     cluster.wait_until_healthy()
-    assert [node["role"] for node in list_host_nodes(cluster, hosts[3])] == ["server", "coordinator", "etcd"]
+    assert [node["role"] for node in list_host_nodes(cluster, hosts[3])] == [
+        "server",
+        "coordinator",
+        "witness",
+        "etcd",
+    ]
     assert f"{hosts[0]}:" not in (cluster.directory / "prometheus/prometheus.yml").read_text()
 
     table.put(range(len(rows)), rows)

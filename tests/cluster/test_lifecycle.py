@@ -42,7 +42,7 @@ def list_processes(directory):
 def test_up_returns_with_every_member_in_sync_and_no_eviction(shared_cluster):
     status = shared_cluster.get_status()
     states = sorted(node["state"] for node in status["nodes"])
-    assert states == ["in_sync"] * 7 + ["leader", "spare", "standby", "up"]
+    assert states == ["in_sync"] * 7 + ["leader", "spare", "standby", "up", "up"]
     assert (status["groups"][0]["evictions"], status["read_budget"]) == (0, 100_000)
     assert sorted(list_processes(shared_cluster.directory)) == sorted(node["pid"] for node in status["nodes"])
 
@@ -236,15 +236,15 @@ def test_down_in_a_copied_directory_signals_nothing(shared_cluster, tmp_path):
     shutil.copy(shared_cluster.cluster_file, tmp_path)
     shutil.copytree(shared_cluster.directory / "run", tmp_path / "run")
     Cluster(tmp_path).run_command("down")
-    assert len(list_processes(shared_cluster.directory)) == 11
+    assert len(list_processes(shared_cluster.directory)) == 12
 
 
 def test_concurrent_starts_get_distinct_ports(start_cluster, tmp_path):
     directories = [tmp_path / name for name in ("a", "b", "c", "c")]
     with ThreadPoolExecutor(len(directories)) as pool:
         clusters = list(pool.map(lambda directory: start_cluster(3, directory=directory), directories))
-    assert len({node["address"] for cluster in clusters for node in cluster.list_nodes()}) == 3 * 6
-    assert len(list_processes(tmp_path)) == 3 * 6
+    assert len({node["address"] for cluster in clusters for node in cluster.list_nodes()}) == 3 * 7
+    assert len(list_processes(tmp_path)) == 3 * 7
 
 
 def test_server_exits_with_the_cause_when_its_disk_is_full(cluster):

@@ -71,9 +71,17 @@ def test_switch_skips_a_host_that_is_declared_down(start_cluster):
 
 def test_a_host_with_only_etcd_has_no_secret(tmp_path, hosts, ssh_option):
     host_list = f"{hosts[0]} 3\n" + "".join(f"{host} 0\n" for host in hosts[1:4])
-    cluster = plan_cluster(tmp_path, host_list, "--deploy", *ssh_option)
-    node_hosts = {node["address"].split(":")[0] for node in cluster.list_nodes() if node["role"] != "etcd"}
-    (etcd_host,) = set(hosts[:4]) - node_hosts
+    cluster = plan_cluster(tmp_path, host_list)
+    nodes = [node for node in cluster.list_nodes() if node["role"] not in ("etcd", "witness")]
+    (etcd_host,) = set(hosts[:4]) - {node["address"].split(":")[0] for node in nodes}
+    (witness,) = (
+        node for node in cluster.list_nodes(role="witness") if node["address"].startswith(f"{etcd_host}:")
+    )
+    text = cluster.cluster_file.read_text()
+    for key, port in (("address", 7500), ("metrics_address", 7501)):
+        text = text.replace(f'"{witness[key]}"', f'"{hosts[0]}:{port}"')
+    cluster.cluster_file.write_text(text)
+    cluster.run_command("deploy", *ssh_option)
     directory = tmp_path / "hosts" / etcd_host / "etc/batchstore/secrets"
     assert list(directory.glob("*.secret")) == []
 

@@ -47,6 +47,11 @@ TEST_F(MetadataRebuild, TakesTheNewestStateFromWhicheverServerHasIt) {
   }
 }
 
+TEST_F(MetadataRebuild, MakesTheNextLeaderFenceTheWitnesses) {
+  config.witnesses.resize(3);
+  EXPECT_EQ(compute_result().value().views[0].witness_count, 3U);
+}
+
 TEST_F(MetadataRebuild, EvictsUpToFSilentOrEmptyServers) {
   replies[2].reset();
   EXPECT_EQ(compute_result().value().views[0].members[2].state, MemberState::kOut);
