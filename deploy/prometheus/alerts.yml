@@ -67,6 +67,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} refuses more than 1% of plan requests with BUSY."
+      - alert: BatchstoreTokenLimited
+        expr: avg_over_time(batchstore_group_token_use_ratio[5m]) >= 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The read budget limits the lookups of group {{ $labels.group }}. If the disks sustain more, raise it
+            with `cluster set-read-budget`, or else add servers.
       - alert: BatchstoreGatewayBypassed
         expr: batchstore_gateway_unserved_groups > 0
         for: 2m

@@ -32,6 +32,7 @@ tests:
       - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="b"}', values: 0x40}
       - {series: 'batchstore_coordinator_plan_requests_total{cluster="c", group="0"}', values: 0+1000x40}
       - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+5x40}
+      - {series: 'batchstore_group_token_use_ratio{cluster="c", group="0"}', values: 0.7x40}
       - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 3x40}
       - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 3x40}
       - {series: 'batchstore_coordinator_etcd_failed_endpoints{cluster="c", group="0"}', values: 0x40}
@@ -82,6 +83,7 @@ tests:
       - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="a"}', values: 1x40}
       - {series: 'batchstore_coordinator_plan_requests_total{cluster="c", group="0"}', values: 0+1000x40}
       - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+20x40}
+      - {series: 'batchstore_group_token_use_ratio{cluster="c", group="0"}', values: 0.9x40}
       - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 0+1x40}
       - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 0+1x40}
       - {series: 'batchstore_coordinator_etcd_failed_endpoints{cluster="c", group="0"}', values: 1x40}
@@ -108,6 +110,7 @@ tests:
           - {labels: '{alertname="BatchstoreWitnessMissing"}', value: 1}
           - {labels: '{alertname="BatchstoreTakeoverAwaitsWitnesses"}', value: 1}
           - {labels: '{alertname="BatchstoreOverloaded"}', value: 1}
+          - {labels: '{alertname="BatchstoreTokenLimited"}', value: 1}
           - {labels: '{alertname="BatchstoreCorruptSymbols"}', value: 1}
           - {labels: '{alertname="BatchstoreDiskLow"}', value: 1}
           - {labels: '{alertname="BatchstoreDiskFull"}', value: 1}

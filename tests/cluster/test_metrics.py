@@ -8,6 +8,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
+import batchstore
 import pytest
 from support.local_cluster import REPOSITORY, wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
@@ -78,6 +79,28 @@ def test_writes_that_wait_for_etcd_show_in_the_status_and_the_metrics(start_clus
         "the metric is 0",
     )
     assert "read-only" in cluster.run_command("status", check=False).stdout
+
+
+def test_status_and_metrics_say_when_tokens_are_the_limit(start_cluster):
+    cluster = start_cluster(7, "--read-budget", 200, "--metrics")
+    table = batchstore.connect(cluster.cluster_file, cache_bytes=0).create_table("slow", rows=10**6, dim=1)
+
+    def get_group():
+        return cluster.get_status()["groups"][0]
+
+    assert (get_group()["token_limited"], cluster.get_status()["warnings"]) == (False, [])
+    assert "set-read-budget" not in cluster.run_command("status").stdout
+    lookup = table.prefetch(range(10**5), timeout=300)
+    wait_until(lambda: get_group()["token_limited"], "the group is limited by its tokens")
+    (warning,) = cluster.get_status()["warnings"]
+    assert re.search(r"read budget of 200 .* group 0 granted \d+%.*`cluster set-read-budget`", warning)
+    assert "`cluster set-read-budget`" in cluster.run_command("status").stdout
+    (leader,) = cluster.list_nodes(state="leader")
+    assert (
+        float(re.search(r"^batchstore_group_token_use_ratio\S* (\S+)", scrape_node(leader), re.M)[1]) >= 0.75
+    )
+    lookup.cancel()
+    wait_until(lambda: get_group()["token_use_percent"] == 0, "the token use is 0 again")
 
 
 def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):

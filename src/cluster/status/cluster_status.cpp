@@ -216,6 +216,26 @@ GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& sta
   return count_groups(config, count_known_servers(config, status));
 }
 
+std::vector<std::string> list_token_warnings(const ClusterConfig& config, const ClusterStatus& status) {
+  std::map<PoolId, std::vector<std::string>> limited_groups;
+  for (GroupId id = 0; id < status.groups.size(); ++id) {
+    const GroupStatus& group = status.groups[id];
+    if (!group.is_token_limited()) continue;
+    limited_groups[config.get_pool_id(id)].push_back(
+        fmt::format("group {} granted {}%", id, group.leader_status.token_use_percent));
+  }
+  std::vector<std::string> warnings;
+  for (const auto& [pool, groups] : limited_groups) {
+    warnings.push_back(
+        fmt::format("the read budget of {} symbols/s per server limits lookups: {} of its tokens in a recent "
+                    "second; if the "
+                    "disks sustain more, raise it with `cluster set-read-budget{}`, or else add servers",
+                    config.get_read_budget(pool), fmt::join(groups, ", "),
+                    config.other_pools.empty() ? "" : " --pool " + config.get_pool(pool).pool_name));
+  }
+  return warnings;
+}
+
 bool is_etcd_down(const ClusterStatus& status) {
   bool has_failed_member = false;
   for (const NodeStatus& node : status.nodes) {

@@ -41,6 +41,9 @@ struct NodeStatus {
   }
 };
 
+// Uneven load leaves some servers' tokens unused. deploy/prometheus/alerts.yml has the same threshold.
+inline constexpr uint32_t kLimitingTokenUsePercent = 75;
+
 struct GroupStatus {
   std::shared_ptr<const Layout> layout;
   std::optional<Node> leader;
@@ -54,6 +57,7 @@ struct GroupStatus {
   // missing.
   std::optional<std::string> unreadable_table;
 
+  bool is_token_limited() const { return leader_status.token_use_percent >= kLimitingTokenUsePercent; }
   bool is_serving() const { return leader_status.can_commit_every_row(); }
   bool accepts_all_writes() const { return leader_status.accepts_all_writes(); }
 };
@@ -89,6 +93,9 @@ absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<
 
 // Checks that every group serves, and that etcd accepts the writes that table changes and takeovers need.
 absl::Status check_cluster_serving(const ClusterStatus& status);
+
+// Returns a warning with its remedy for each pool in which a group is_token_limited.
+std::vector<std::string> list_token_warnings(const ClusterConfig& config, const ClusterStatus& status);
 
 // Returns whether no etcd member answers this command, or, if it cannot ask any, no coordinator.
 bool is_etcd_down(const ClusterStatus& status);

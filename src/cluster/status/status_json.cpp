@@ -64,6 +64,8 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"copy_reads", leader.copy_reads},
                {"hot_copies", leader.hot_copies},
                {"busy_replies", leader.busy_replies},
+               {"token_use_percent", leader.token_use_percent},
+               {"token_limited", group.is_token_limited()},
                {"commits", leader.commits},
                {"view_changes", leader.view_changes},
                {"evictions", leader.evictions},
@@ -150,6 +152,7 @@ Json convert_status_to_json(const ClusterConfig& config, const PoolLayouts& layo
   const absl::Status service = check_cluster_serving(status);
   json["serving"] = service.ok();
   if (!service.ok()) json["error"] = std::string(service.message());
+  json["warnings"] = list_token_warnings(config, status);
   json["etcd"] = {{"failed_endpoints", status.etcd.failed_endpoints}, {"alarms", status.etcd.alarms}};
   for (PoolId pool = 0; pool < layouts.size(); ++pool)
     json["pools"].push_back(convert_pool(config, pool, *layouts[pool], status));

@@ -164,12 +164,13 @@ std::string format_status_text(const ClusterConfig& config, const PoolLayouts& l
                                const ClusterStatus& status, bool lists_all_nodes) {
   std::vector<GroupTolerance> tolerances;
   for (const GroupStatus& group : status.groups) tolerances.push_back(group.tolerance);
-  return fmt::format(
-      "{}\n{}\n{}\n{}{}", describe_pools(config, layouts), format_group_table(config, status),
-      format_tolerance_table(tolerances), format_node_table(status, lists_all_nodes),
-      format_etcd_problems(status.etcd) +
-          (config.witnesses.empty() ? "without witnesses, lookups are slower; run `cluster add-witnesses`\n"
-                                    : ""));
+  std::string warnings = format_etcd_problems(status.etcd);
+  if (config.witnesses.empty())
+    warnings += "without witnesses, lookups are slower; run `cluster add-witnesses`\n";
+  for (const std::string& warning : list_token_warnings(config, status)) warnings += warning + "\n";
+  return fmt::format("{}\n{}\n{}\n{}{}", describe_pools(config, layouts), format_group_table(config, status),
+                     format_tolerance_table(tolerances), format_node_table(status, lists_all_nodes),
+                     warnings);
 }
 
 std::string format_load_map(const ClusterConfig& config, const ClusterStatus& previous,
