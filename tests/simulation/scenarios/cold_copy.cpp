@@ -40,7 +40,7 @@ absl::Status adopt_copy(SimulatedCluster& cluster) {
   const Adoption adoption{.min_history_id = static_cast<uint64_t>(cluster.world.events.get_time() / 1us)};
   BATCHSTORE_ASSIGN_OR_RETURN(
       const ClusterMetadata metadata,
-      compute_adopted_metadata(cluster.config, cluster.layout->get_parameters(), replies, stored, adoption));
+      compute_adopted_metadata(cluster.config, {cluster.layout}, replies, stored, adoption));
   MetadataService& etcd = cluster.world.metadata;
   etcd.entries[kCatalogKey] = {encode_metadata(CatalogHead{metadata.catalog}), ++etcd.revision};
   for (GroupId group = 0; group < metadata.views.size(); ++group)
