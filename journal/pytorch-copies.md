@@ -56,3 +56,15 @@ A pure "last value" status deadlocked on paper when a fast rank made two loads b
 | `GradScaler.step` | It reads `_step_supports_amp_scaling`. If a release stops that, the step raises. |
 
 `grad.coalesce()` imitated when torch copies, which depends on the ids and the device, and was wrong in two cases. It now always copies, and a lost change raises.
+
+## Cost
+
+Three alternating runs on 3 cores of a busy machine, with `replica3` servers on the same cores and a build at -O1:
+
+| | Views | Copies |
+|---|---|---|
+| `torch.save` of 500,000 x 64 float32 and one lookup, s | 1.69, 2.32, 2.13 | 2.23, 2.28, 2.15 |
+| Trainer's CPU time per Adagrad step of 26 tables, ms | 22.4, 26.1, 23.4 | 26.2, 27.7, 19.6 |
+
+The differences are within the noise. The package shrank by only about 650 lines, where the estimate was 1,500: that assumed a state dict with only
+a snapshot's name, whereas copies need the monitor, the memory limit and the check for an inherited optimizer state.

@@ -64,6 +64,9 @@ class TableCopy:
         return tensor
 
     def _release_rows(self) -> None:
+        if (tensor := self._tensor()) is not None and tensor.is_shared():  # share_memory_ has moved it.
+            self._rows = tensor.detach()
+            return
         self._scan_rows()
         self._rows, self._row_checksums = None, np.zeros(0, np.uint32)
 
@@ -76,7 +79,7 @@ class TableCopy:
         return 0 if (rows := self._rows) is None else rows.numel() * rows.element_size()
 
     def is_released(self) -> bool:
-        return self._rows is None and self._tensor() is None
+        return self._tensor() is None and ((rows := self._rows) is None or rows.is_shared())
 
     def is_exported_as(self, tensor: torch.Tensor) -> bool:
         return self._tensor() is tensor

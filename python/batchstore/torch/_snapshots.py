@@ -59,7 +59,7 @@ def _make_name_prefix(table: Table) -> str:
 def _list_snapshot_names(table: Table) -> dict[int, str]:
     """Returns them by sequence number, oldest first."""
     prefix = _make_name_prefix(table)
-    names = [info.name for info in get_client(table).list_tables() if info.is_snapshot]
+    names = [info.name for info in get_client(table).list_tables()]
     numbers = [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
     return dict(sorted((int(number), prefix + number) for number in numbers if number.isdecimal()))
 
@@ -127,7 +127,8 @@ def drop_unreferenced_snapshots(tables: Iterable[Table], state_dicts: list[Mappi
     kept_ids, dropped_names = set(_list_snapshot_ids(state_dicts)), []
     for table in tables:
         for name in _list_snapshot_names(table).values():
-            if get_client(table).open_table(name).creation_id >> 1 not in kept_ids:
+            snapshot = get_client(table).open_table(name)
+            if snapshot.is_snapshot and snapshot.creation_id >> 1 not in kept_ids:
                 get_client(table).drop_table(name)
                 dropped_names.append(name)
     return dropped_names

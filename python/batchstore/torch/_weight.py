@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import warnings
 import weakref
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -240,11 +241,14 @@ class TableWeight(torch.nn.Parameter):
                 self.ownership.check_writer(self.table.name)
                 self._is_written = True
             content.write_entries({"weight": entry}, is_frozen=not self.requires_grad)
-        elif self._is_written:
-            raise UnsupportedOperationError(
+        elif self._was_trainable:
+            message = (
                 f"{prefix}weight was saved without its rows while table {self.table.name!r} was frozen, "
                 'so it cannot undo the training since. To save a frozen table, pass save_rows="snapshot".'
             )
+            if self._is_written:
+                raise UnsupportedOperationError(message)
+            warnings.warn(message, RuntimeWarning, stacklevel=1)  # Another process may have trained it.
         self._copy_monitor.accept_changes()
 
     def convert_to(self, dtype: torch.dtype, device: torch.device) -> None:

@@ -24,6 +24,7 @@ EDIT_FUNCTIONS = {
     "data": lambda rows: rows.data.add_(1),
     "numpy": lambda rows: rows.numpy().fill(0),
     "storage": lambda rows: rows.storage().fill_(0),
+    "shared_memory": lambda rows: rows.share_memory_().zero_(),
     "out": lambda rows: torch.neg(rows, out=rows),
 }
 USE_FUNCTIONS = {

@@ -113,7 +113,8 @@ def test_frozen_table_needs_no_snapshot_and_cannot_undo_training(create_table):
     module = Embedding(table := create_table(2**36))
     saved = save_and_load(module.state_dict())
     assert count_snapshots(table) == 0
-    module.requires_grad_().load_state_dict(saved)
+    with pytest.warns(RuntimeWarning, match="cannot undo the training"):
+        module.requires_grad_().load_state_dict(saved)
     run_steps(lambda ids: module(ids).sum(), Adagrad(module))
     with pytest.raises(UnsupportedOperationError, match="cannot undo the training"):
         module.load_state_dict(saved)
