@@ -18,6 +18,7 @@ from reporting.results import Result
 INTERVAL_SECONDS = 0.1  # Of bench's timeline.
 LATENCY_BOUND_MS = 100
 FAULT_DELAY_SECONDS = 1
+SERVERS_PER_HOST = 8  # With --zones. Host 127.1.Z.H is in zone Z.
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,8 @@ class Case:
     seconds: int = 6
     load_factor: int = 1
     restarts_cluster: bool = False  # Kills all nodes, and starts them again at once.
+    zone_signal: signal.Signals | None = None  # Sent to all nodes of a zone.
+    selects_leader_zone: bool = True
 
 
 CASES = {
@@ -42,6 +45,11 @@ CASES = {
     "pause_leader": Case(leader_signal=signal.SIGSTOP),
     "restart": Case(seconds=8, restarts_cluster=True),
 }
+ZONE_CASES = {
+    "kill_leader_zone": Case(zone_signal=signal.SIGKILL),
+    "pause_leader_zone": Case(zone_signal=signal.SIGSTOP),
+    "pause_other_zone": Case(zone_signal=signal.SIGSTOP, selects_leader_zone=False),
+}
 
 
 class Cluster:
@@ -53,6 +61,23 @@ class Cluster:
 
     def run_command(self, *words: object) -> str:
         return run_command([self.options.executable, "cluster", *words, "--dir", self.directory])
+
+    def start_nodes(self) -> None:
+        options = self.options
+        layout = ["--code", options.code, "--read-budget", options.read_budget]
+        if options.zones == 0:
+            self.run_command("up", "--servers", options.servers, *layout)
+            return
+        lines = ["host,servers,zone"]
+        for zone in range(options.zones):
+            server_count = len(range(zone, options.servers, options.zones))
+            for host, first in enumerate(range(0, server_count, SERVERS_PER_HOST), 1):
+                lines.append(f"127.1.{zone}.{host},{min(SERVERS_PER_HOST, server_count - first)},{zone}")
+        host_file = self.directory / "hosts.csv"
+        host_file.write_text("\n".join(lines))
+        self.run_command("plan", host_file, "--data-root", self.directory / "data", *layout)
+        self.run_command("start-node", *(node["name"] for node in self.get_status()["nodes"]))
+        self.wait_until_healthy()
 
     def get_status(self) -> Result:
         """The exit status is ignored, since it is not 0 while a group is degraded."""
@@ -67,11 +92,19 @@ class Cluster:
             time.sleep(0.2)
 
 
+def get_zone(node: Result) -> str:
+    return str(node["address"].split(".")[2])
+
+
 def list_faults(case: Case, status: Result, fault_limit: int) -> list[tuple[float, Result, signal.Signals]]:
     """Returns each fault's offset in seconds, node and signal, in order."""
     if case.restarts_cluster:
         return [(0, node, signal.SIGKILL) for node in status["nodes"]]
     nodes = [node for node in status["nodes"] if node.get("group") == 0]
+    if case.zone_signal:
+        (leader_zone,) = (get_zone(node) for node in nodes if node["state"] == "leader")
+        zone = leader_zone if case.selects_leader_zone else min({*map(get_zone, nodes)} - {leader_zone})
+        return [(0, node, case.zone_signal) for node in status["nodes"] if get_zone(node) == zone]
     faults = []
     if case.server_signal:
         servers = random.sample([node for node in nodes if node["state"] == "in_sync"], fault_limit)
@@ -140,12 +173,13 @@ def measure_case(cluster: Cluster, case: Case, fault_limit: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--cases", nargs="+", choices=CASES | ZONE_CASES, help="default: all that apply")
     parser.add_argument("--executable", type=Path, default=Path("build/release/batchstore"))
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's temporary directory")
     parser.add_argument("--code", default="simplex15,simplex15")
     defaults = {
         "servers": 480,
+        "zones": 0,
         "read-budget": 500,
         "rows": 200_000,
         "workers": 300,
@@ -156,27 +190,22 @@ def main() -> None:
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
+    cases = CASES | ZONE_CASES if options.zones > 1 else CASES
+    if not {*(options.cases or ())} <= cases.keys():
+        parser.error("the zone cases need --zones 2 or more")
     fault_limit = run_json_command([options.executable, "code", "info", options.code, "--json"])["f"]
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         cluster = Cluster(options, Path(directory))
         try:
-            cluster.run_command(
-                "up",
-                "--servers",
-                options.servers,
-                "--code",
-                options.code,
-                "--read-budget",
-                options.read_budget,
-            )
+            cluster.start_nodes()
             run_command([*cluster.bench_command, "--load-only"])
             cluster.wait_until_healthy()
             print(
                 "case; ms: lookup p99, worst interval's p99, recovery, write p50, p99, max; "
                 "counts: failed lookups, failed writes, bad rows, evictions"
             )
-            for name in options.cases:
-                print(name, measure_case(cluster, CASES[name], fault_limit), flush=True)
+            for name in options.cases or cases:
+                print(name, measure_case(cluster, cases[name], fault_limit), flush=True)
         finally:
             cluster.run_command("down")
 
