@@ -43,7 +43,7 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       leader_(leader),
       servers_(servers),
       sender_(sender),
-      suspects_(context.topology.get_group_layout(group).get_parameters()),
+      suspects_(context.topology.get_group_layout(group)),
       cache_(context, group,
              [this](ReadPart& part, std::span<ReadTarget* const> targets) {
                queue_targets(part, targets);

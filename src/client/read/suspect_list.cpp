@@ -1,6 +1,7 @@
 #include "client/read/suspect_list.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/read_messages.h"
 
@@ -25,7 +26,17 @@ PositionSet SuspectList::list_suspects(Duration now, std::vector<ServerId>& othe
       other_servers.push_back(suspect.source.server);
     }
   }
-  return positions.size() <= max_member_count_ ? positions : PositionSet{};
+  return can_have_failed(positions) ? positions : PositionSet{};
+}
+
+// More members than the distance can have failed if the group could evict them, as those of a zone.
+bool SuspectList::can_have_failed(const PositionSet& positions) {
+  const LayoutParameters& parameters = layout_.get_parameters();
+  if (positions.size() <= std::max(parameters.distance - 1, parameters.position_count / 4)) return true;
+  if (2 * positions.size() >= parameters.position_count) return false;
+  if (positions != std::exchange(checked_positions_, positions))
+    is_durable_ = layout_.is_durable_without(positions);
+  return is_durable_;
 }
 
 }  // namespace batchstore::client

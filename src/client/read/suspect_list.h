@@ -12,8 +12,8 @@ inline Duration get_suspicion_duration(const Timing& timing) { return 2 * timing
 
 class SuspectList {
  public:
-  explicit SuspectList(const LayoutParameters& layout)
-      : max_member_count_(std::max(layout.distance - 1, layout.position_count / 4)) {}
+  // `layout` must outlive this object.
+  explicit SuspectList(const Layout& layout) : layout_(layout) {}
 
   void add_suspect(ServerId server, const GroupView& view, Duration expiry_time);
   void remove_suspect(ServerId server) {
@@ -30,8 +30,13 @@ class SuspectList {
     Duration expiry_time{};
   };
 
-  size_t max_member_count_;
+  bool can_have_failed(const PositionSet& positions);
+
+  const Layout& layout_;
   std::vector<Suspect> suspects_;
+  // The last result of is_durable_without, which takes longer than a lookup.
+  PositionSet checked_positions_;
+  bool is_durable_ = true;
 };
 
 }  // namespace batchstore::client
