@@ -37,7 +37,8 @@ std::vector<MemberDelay> MemberMonitor::measure_delays() {
 }
 
 void MemberMonitor::update_failed_members() {
-  const WaitingWork work{.skip_limit = group_.skip_limit,
+  // The eviction of unreachable members may await a lower w, which the lagging ones would delay.
+  const WaitingWork work{.skip_limit = group_.unreachable.empty() ? group_.skip_limit : 0,
                          .uncovered_classes = group_.recovery.get_uncovered_classes(),
                          .is_throttled = group_.is_throttled()};
   if (work.is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");

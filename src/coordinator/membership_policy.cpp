@@ -135,12 +135,14 @@ PositionSet MembershipPolicy::select_evictions(const GroupView& view, const Posi
 }
 
 uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) const {
-  if (group_.recovery.has_closed_rows()) return group_.view.skip_limit;
+  if (!group_.recovery.get_uncovered_classes().empty()) return group_.view.skip_limit;
   std::vector<CommitIndex> durable_indexes;
   for (const MemberSession& session : group_.sessions)
     durable_indexes.push_back(session.reply.progress.durable_index);
   const PositionSet remaining = (group_.active | group_.unreachable) - evicted;
-  return std::min(group_.view.skip_limit, group_.commits.count_lacking_holders(remaining, durable_indexes));
+  return std::min(group_.view.skip_limit,
+                  std::max(group_.commits.count_lacking_holders(remaining, durable_indexes),
+                           group_.recovery.count_unprepared_holders(remaining, group_.tables)));
 }
 
 void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& input) {
@@ -151,7 +153,7 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
   if (target_skip_limit_ < view.skip_limit && find_lowest_skip_limit(evicted) > target_skip_limit_) {
     BATCHSTORE_PROBE("membership.eviction_awaits_copies");
     evicted = select_evictions(view, candidates, leaving, view.skip_limit);
-  } else if (!group_.recovery.has_closed_rows()) {
+  } else if (target_skip_limit_ < view.skip_limit || !group_.recovery.has_closed_rows()) {
     view.skip_limit = target_skip_limit_;
   }
   for (Position position = 0; position < view.members.size(); ++position) {

@@ -47,7 +47,7 @@ class MembershipPolicy {
   // confirms the term.
   PositionSet select_evictions(const GroupView& view, const PositionSet& candidates,
                                const PositionSet& leaving, uint32_t skip_limit) const;
-  // Returns the lowest w that all commits satisfy once `evicted` are out.
+  // Returns the lowest w that all commits and roll-forwards satisfy once `evicted` are out.
   uint32_t find_lowest_skip_limit(const PositionSet& evicted) const;
   void delay_return(ServerId server, Duration now);
   bool may_return(ServerId server, const MembershipInput& input) const;

@@ -14,6 +14,8 @@ struct RollForward {
   Version version = 0;
   PositionSet synced_holders;      // The members that have the delta, in their current sessions.
   std::optional<Position> source;  // The one of them that prepares it again.
+  PositionSet
+      prepared_holders;  // Those that have it from this term, so that it wins against any other delta.
 };
 
 struct Recovery {

@@ -42,7 +42,10 @@ void RowRecovery::add_report(const GroupView& view, Position position, FenceRepl
 void RowRecovery::remove_report(Position position) {
   members_[position].check = DiskCheck::kNoReport;
   members_[position].report = {};
-  for (auto& [row, roll_forward] : roll_forwards_) roll_forward.synced_holders.erase(position);
+  for (auto& [row, roll_forward] : roll_forwards_) {
+    roll_forward.synced_holders.erase(position);
+    roll_forward.prepared_holders.erase(position);
+  }
 }
 
 void RowRecovery::raise_required_index(Position position, CommitIndex index) {
@@ -205,10 +208,21 @@ void RowRecovery::summarize_undecided_rows(const PositionSet& unreachable, const
 }
 
 void RowRecovery::add_synced_holders(const RowKey& row, const PositionSet& synced_holders) {
+  RollForward& roll_forward = roll_forwards_.at(row);
   for (const Position position : synced_holders) {
-    if (members_[position].check != DiskCheck::kNoReport)
-      roll_forwards_.at(row).synced_holders.insert(position);
+    if (members_[position].check == DiskCheck::kNoReport) continue;
+    roll_forward.synced_holders.insert(position);
+    roll_forward.prepared_holders.insert(position);
   }
+}
+
+uint32_t RowRecovery::count_unprepared_holders(const PositionSet& positions,
+                                               const TableDirectory& tables) const {
+  size_t max_count = 0;
+  for (const auto& [row, roll_forward] : roll_forwards_)
+    max_count =
+        std::max(max_count, ((tables.get_holders(row) & positions) - roll_forward.prepared_holders).size());
+  return static_cast<uint32_t>(max_count);
 }
 
 bool RowRecovery::has_unrestarted_member() const {

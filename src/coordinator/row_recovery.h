@@ -58,6 +58,8 @@ class RowRecovery {
   bool awaits_active_holders(const PositionSet& unreachable, const TableDirectory& tables) const;
   // Returns whether `position` may lack an acknowledged delta that the leader has not announced.
   bool may_lack_delta(Position position, const TableDirectory& tables) const;
+  // Returns the most holders among `positions` that have not synced a roll-forward's PREPARE of this term.
+  uint32_t count_unprepared_holders(const PositionSet& positions, const TableDirectory& tables) const;
   // Takes bounded time. Of many undecided rows, it closes the classes, and assigns only the first
   // roll-forwards.
   void list_closed_rows(Position position, const TableDirectory& tables, WriteAdmission& admission) const;

@@ -8,6 +8,7 @@
  * - VIEWS: The views, in order: TAKEOVER, NO_CHANGE, MOVE_PRIMARY, LOWER_W, EVICT(h), MARK_UNREACHABLE(h),
  *   MARK_REACHABLE(h), REJOIN(h), PROMOTE(h) or ANY.
  * - SIMPLEX7: The four holders are a row's in simplex7. EVICT(4) to EVICT(6) evict its other positions.
+ * - CHECKS_QUORUM: At most w holders may lack a commit, which shows a loss before any eviction causes it.
  * - FIRST_VIEW_CONDITION: An expression that must hold before the first of them.
  * - OLD_LEADER: The predecessor keeps running after a takeover.
  * - OLD_DISK: RESTARTING_HOLDER restarts once, with an empty disk or a copy from any earlier time.
@@ -58,6 +59,7 @@
 #define REPORT_SYNCED 36        /* It omits no delta that it also has from a synced PREPARE. */
 #define PREPARE_CHECKED 37      /* A fenced holder refuses PREPAREs until its disk has passed a check. */
 #define RESIDUAL_DISTANCE 38    /* Evictions leave more than w + f positions of every codeword in sync. */
+#define LOWER_AFTER_PREPARE 39  /* w is lowered during a roll-forward only when its PREPAREs satisfy the new value. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -201,9 +201,13 @@ inline finish_view() {
 
 inline lower_skip_limit() {
   d_step {
-    CAN_WRITE_VIEW(LOWER_W) && LEADER_VIEW.skip_limit > 0 && LEADER.row_state == OPEN ->
+    CAN_WRITE_VIEW(LOWER_W) && LEADER_VIEW.skip_limit > 0 && LEADER.row_state != CLOSED ->
     is_satisfied = true;
     FOR_EACH_HOLDER(i) {
+      IF(LEADER.row_state == ROLLING_FORWARD && CONTAINS(GET_ACTIVE(LEADER_VIEW) | LEADER_VIEW.unreachable, i))
+        is_satisfied = is_satisfied &&
+                       REQUIRE(LOWER_AFTER_PREPARE, disks[i].prepare_epochs[LEADER.roll_forward_delta] >= LEADER.term)
+      END;
       FOR_EACH_DELTA(d) {
         IF(CONTAINS(GET_ACTIVE(LEADER_VIEW) | LEADER_VIEW.unreachable, i))
           is_satisfied = is_satisfied && REQUIRE(LOWER_AFTER_FETCH, LEADER.durable_indexes[i] >= LEADER.indexes[d])
@@ -211,6 +215,11 @@ inline lower_skip_limit() {
       }
     }
     IF(is_satisfied)
+      FOR_EACH_HOLDER(i) { /* The leader learns of those PREPAREs as it does of reports. */
+        IF(LEADER.row_state == ROLLING_FORWARD && disks[i].prepare_epochs[LEADER.roll_forward_delta] != 0)
+          LEADER.reports[i].prepare_epochs[LEADER.roll_forward_delta] = LEADER.term
+        END
+      }
       copy_view();
       NEXT_VIEW.skip_limit = 0;
       finish_view()

@@ -166,7 +166,7 @@ byte folded_deltas;     /* All deltas that any holder has folded. */
 
 /* Temporaries, which are not part of the state. */
 hidden byte d, e, i, j, members, version, deltas, lowest_index, highest_epoch, is_satisfied;
-hidden byte has_single_history, is_read_fresh, is_commit_durable, is_delta_retained, is_stripe_decodable;
+hidden byte has_single_history, is_read_fresh, is_commit_durable, is_delta_retained, is_stripe_decodable, has_quorum;
 
 #define SERVES_READS(holder, plan_term) \
   (sessions[holder].is_joined && (sessions[holder].term == plan_term || !HAS_RULE(PLAN_TERM)) && \
@@ -242,6 +242,11 @@ inline check_properties() {
     is_commit_durable =
         !CONTAINS(committed_version, d) || COUNT_BITS(members & GET_COPIES(views[stored_epoch])) > FAULT_LIMIT;
     assert(is_commit_durable);
+#ifdef CHECKS_QUORUM
+    has_quorum = !CONTAINS(committed_version, d) ||
+                 COUNT_BITS(GET_COPIES(views[stored_epoch]) & ~members) <= views[stored_epoch].skip_limit;
+    assert(has_quorum);
+#endif
     is_delta_retained = !CONTAINS(folded_deltas, d) || IS_SUBSET(GET_COPIES(views[stored_epoch]), members);
     assert(is_delta_retained)
   }

@@ -60,6 +60,26 @@ TEST_F(MembershipPolicyTest, KeepsWWhileARowIsClosed) {
   EXPECT_EQ(view.get_positions(MemberState::kOut).size(), 6);
 }
 
+TEST_F(MembershipPolicyTest, LowersWOnceTheRemainingHoldersHaveSyncedTheRollForward) {
+  add_reports(make_range(0, 14), make_pending_report());
+  group_.recovery.add_synced_holders(kRow, make_range(9, 14));
+  EXPECT_EQ(choose_view(make_range(0, 8)).skip_limit, 2);
+  group_.recovery.add_synced_holders(kRow, make_range(8, 9));
+  const GroupView view = choose_view(make_range(0, 8));
+  EXPECT_EQ(view.skip_limit, 0);
+  EXPECT_EQ(view.get_positions(MemberState::kOut), make_range(0, 8));
+  group_.end_session(8);
+  EXPECT_EQ(choose_view(make_range(0, 8)).skip_limit, 2);
+}
+
+TEST_F(MembershipPolicyTest, KeepsTheVotesOfFailedMembersThatAMajorityNeeds) {
+  add_reports(make_range(0, 14));
+  group_.responsive = make_range(0, 14);
+  const GroupView view = choose_view(make_range(0, 8));
+  EXPECT_EQ(view.get_positions(MemberState::kOut), make_range(0, 6));
+  EXPECT_EQ(view.get_positions(MemberState::kUnreachable), make_range(6, 8));
+}
+
 TEST_F(MembershipPolicyTest, NeitherEvictsNorRebuildsOldDisksWithoutACurrentOne) {
   add_reports(make_range(0, 13), {.complete_index = make_stamp(0, 1), .is_restarted = true});
   EXPECT_EQ(choose_view(make_range(0, 13)).get_positions(MemberState::kUnreachable), make_range(0, 13));
