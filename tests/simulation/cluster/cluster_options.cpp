@@ -12,6 +12,18 @@ void append_nodes(std::vector<NodeConfig>& nodes, const std::string& prefix, Gro
   }
 }
 
+void assign_zones(const ClusterOptions& options, ClusterConfig& config) {
+  const auto get_name = [&](size_t index) { return "zone" + std::to_string(index % options.zone_count); };
+  const std::vector<uint32_t> diagonals = get_layout(options)->list_diagonals();
+  for (size_t id = 0; id < config.servers.size(); ++id) {
+    const size_t index = id % (diagonals.size() + options.spares_per_group);
+    config.servers[id].zone = get_name(index < diagonals.size() ? diagonals[index] : index);
+  }
+  for (std::vector<NodeConfig>* nodes : {&config.coordinators, &config.gateways, &config.witnesses}) {
+    for (size_t index = 0; index < nodes->size(); ++index) (*nodes)[index].zone = get_name(index);
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const Layout> get_layout(const ClusterOptions& options) {
@@ -34,6 +46,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
   }
   append_nodes(config.gateways, "gateway", 0, options.gateway_count);
   append_nodes(config.witnesses, "witness", 0, options.witness_count);
+  if (options.zone_count != 0) assign_zones(options, config);
   return config;
 }
 

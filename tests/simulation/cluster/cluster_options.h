@@ -18,6 +18,8 @@ struct ClusterOptions {
   uint32_t added_group_count = 0;  // They store no rows until AddGroups.
   uint32_t gateway_count = 0;
   uint32_t witness_count = 3;
+  uint32_t zone_count =
+      0;  // Named "zone<index>". They take the layout's diagonals, and the other nodes, in turn.
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.

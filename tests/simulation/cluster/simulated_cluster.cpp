@@ -60,6 +60,20 @@ CoordinatorNode* SimulatedCluster::find_leader(GroupId group) {
   return nullptr;
 }
 
+std::vector<Node*> SimulatedCluster::list_zone_nodes(std::string_view zone) {
+  std::vector<Node*> zone_nodes;
+  const auto append_nodes = [&](auto& nodes, const std::vector<NodeConfig>& configs) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (configs[index].zone == zone) zone_nodes.push_back(&nodes[index]);
+    }
+  };
+  append_nodes(servers, config.servers);
+  append_nodes(coordinators, config.coordinators);
+  append_nodes(gateways, config.gateways);
+  append_nodes(witnesses, config.witnesses);
+  return zone_nodes;
+}
+
 GroupView SimulatedCluster::get_view(GroupId group) const {
   return read_metadata<GroupView>(world.metadata, get_view_key(group));
 }

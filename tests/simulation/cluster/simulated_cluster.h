@@ -22,6 +22,8 @@ class SimulatedCluster {
 
   // Returns the running coordinator that leads the group's stored view, or null.
   CoordinatorNode* find_leader(GroupId group);
+  // Returns the zone's servers, coordinators, gateways and witnesses.
+  std::vector<Node*> list_zone_nodes(std::string_view zone);
   // Returns the view in the metadata store.
   GroupView get_view(GroupId group) const;
   Catalog get_catalog() const;

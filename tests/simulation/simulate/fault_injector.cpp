@@ -41,6 +41,7 @@ void FaultInjector::choose_victims() {
                                                               : parameters.fault_limit;
   const bool needs_takeovers = mode_ == FaultMode::kSurvivable && !can_fail_metadata_;
   faulty_witness_count_ = cluster_.witnesses.size() / (needs_takeovers ? 2 : 1);
+  if (mode_ == FaultMode::kSurvivable) faulty_zone_ = random_.draw_element(cluster_.config.servers).zone;
   for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
     std::vector<ServerId> servers(group_size);
     std::iota(servers.begin(), servers.end(), static_cast<ServerId>(group * group_size));
@@ -48,7 +49,11 @@ void FaultInjector::choose_victims() {
     if (random_.draw_boolean(0.5)) {
       std::ranges::stable_partition(servers, [&](ServerId server) { return hot_holders_.contains(server); });
     }
-    std::copy_n(servers.begin(), faulty_count, std::back_inserter(faulty_servers_));
+    const std::vector<ServerId> zone_servers = list_survivable_zone_servers(group);
+    std::ranges::stable_partition(
+        servers, [&](ServerId server) { return std::ranges::binary_search(zone_servers, server); });
+    std::copy_n(servers.begin(), std::max(faulty_count, zone_servers.size()),
+                std::back_inserter(faulty_servers_));
     std::copy_n(servers.begin(), parameters.fault_limit, std::back_inserter(damaged_servers_));
     for (size_t index = group * coordinator_count; index < (group + 1) * coordinator_count; ++index) {
       const bool is_leader = &cluster_.coordinators[index] == cluster_.find_leader(group);
@@ -69,11 +74,16 @@ void FaultInjector::choose_faults() {
   permit_faults(!faulty_servers_.empty(),
                 {&Self::crash_node, &Self::crash_node, &Self::crash_servers, &Self::cut_node_power,
                  &Self::cut_node_power, &Self::pause_node, &Self::shut_down_node, &Self::drain_server,
-                 &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::fill_disk,
-                 &Self::stall_disk, &Self::delay_disk_reads});
+                 &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::stall_disk,
+                 &Self::delay_disk_reads});
+  // More than f full disks fail writes.
+  permit_faults(
+      !faulty_servers_.empty() && (mode_ != FaultMode::kSurvivable || faulty_servers_ == damaged_servers_),
+      {&Self::fill_disk});
   permit_faults(!damaged_servers_.empty(),
                 {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk,
                  &Self::lose_symbol_writes});
+  permit_faults(!cluster_.config.servers.front().zone.empty(), {&Self::fail_zone, &Self::fail_zone});
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
   permit_faults(cluster_.world.links.get_options().datagram_capacity != 0, {&Self::disturb_datagrams});

@@ -12,7 +12,8 @@ enum class FaultMode : uint8_t {
   kUnlimited,
   // Like kUnlimited, but fewer servers than the distance have any fault.
   kRollback,
-  // At most f servers of a group have any fault, and either the metadata store or one coordinator per
+  // At most f servers of a group, or those of a zone that can be evicted, have any fault, and either the
+  // metadata store or one coordinator per
   // group, the latter at most once in two seconds and beside at most half of the witnesses. Every lookup must
   // succeed.
   kSurvivable,
@@ -96,6 +97,12 @@ class FaultInjector {
   void restart_leaders();
   void isolate_leader_with_witnesses();
   void interrupt_import_parts();
+  // In zone_faults.cpp.
+  // Returns the group's servers in faulty_zone_, or none if it would not survive their loss.
+  std::vector<ServerId> list_survivable_zone_servers(GroupId group) const;
+  // Unless the mode is unlimited, fails all nodes that may fail.
+  void fail_zone();
+  void isolate_nodes(const std::vector<Node*>& nodes);
   // In outage_faults.cpp.
   void schedule_outage();
   // Lasts until the next outage, or the end of the phase.
@@ -122,6 +129,7 @@ class FaultInjector {
   const Duration max_fault_duration_;
 
   std::set<ServerId> hot_holders_;         // Of one hot row. Faults prefer them.
+  std::string faulty_zone_;                // May be empty.
   std::vector<ServerId> faulty_servers_;   // May become unavailable.
   std::vector<ServerId> damaged_servers_;  // May lose stored data. A subset of faulty_servers_.
   std::set<ServerId> corrupted_servers_;

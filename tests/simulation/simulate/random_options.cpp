@@ -73,6 +73,7 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
     options.added_group_count = 1;
   options.gateway_count = static_cast<uint32_t>(random.draw_integer(0, 3));
   options.witness_count = random.draw_element({0, 1, 1, 2, 3, 3, 3, 5});
+  options.zone_count = random.draw_element({0, 0, 3, 3, 5});
   return options;
 }
 
@@ -81,7 +82,8 @@ std::string describe_options(const ClusterOptions& options) {
   const Timing& timing = options.timing;
   const Limits& limits = options.limits;
   return fmt::format(
-      "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, {} witnesses, read_budget "
+      "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, {} witnesses, {} zones, "
+      "read_budget "
       "{}, "
       "max_drift_ppm {}; in "
       "ms: "
@@ -93,8 +95,8 @@ std::string describe_options(const ClusterOptions& options) {
       "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
       "skipped_holder_percent {}",
       options.code, config.group_count, options.added_group_count, config.servers.size(),
-      config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.read_budget,
-      options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
+      config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.zone_count,
+      options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
       timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
       timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
       limits.retained_delta_bytes, limits.deduplication_capacity, limits.unstable_commits,
