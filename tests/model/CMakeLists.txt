@@ -28,6 +28,13 @@ add_model_instance(replication moved_primary
 add_model_instance(replication evictions
   MACROS "VIEWS=EVICT(1),LOWER_W,EVICT(2),EVICT(3)" VIEWS_IN_DOUBT
   RULES LOWER_AFTER_FETCH BOTH_QUORUMS EVICTION_LIMIT COMMIT_UNSETTLED)
+add_model_instance(replication coded_evictions
+  MACROS SIMPLEX7 "VIEWS=LOWER_W,EVICT(4),EVICT(5),EVICT(6),EVICT(1)"
+  RULES RESIDUAL_DISTANCE)
+add_model_instance(replication takeover_without_a_zone MACROS SIMPLEX7 "VIEWS=LOWER_W,EVICT(1),EVICT(2),EVICT(6),TAKEOVER")
+add_model_instance(replication lower_w_during_roll_forward
+  MACROS EVICTED_HOLDER=1 CHECKS_QUORUM "VIEWS=TAKEOVER,LOWER_W" "FIRST_VIEW_CONDITION=HAS_COMMIT_SKIPPED_LAST_HOLDER"
+  RULES LOWER_AFTER_PREPARE)
 add_model_instance(replication unreachable_holder
   MACROS EVICTED_HOLDER=1 "VIEWS=MARK_UNREACHABLE(2),MARK_REACHABLE(2)"
   RULES STABLE_REACHABLE ANNOUNCE_ON_RETURN)

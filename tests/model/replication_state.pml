@@ -29,6 +29,9 @@
 #define FIRST_VIEW_CONDITION true
 #endif
 #define IS_FIRST_DELTA_ONLY_ON(holder) (delta_count == 1 && prepares[0].acknowledgers == BIT(holder))
+/* The leader has committed a delta without holder 3, and has announced it to none. */
+#define HAS_COMMIT_SKIPPED_LAST_HOLDER \
+  (leaders[0].pins != 0 && disks[3].stored == 0 && disks[0].committed + disks[2].committed + disks[3].committed == 0)
 #ifndef RESTARTING_HOLDER /* The holder that restarts if OLD_DISK is defined. Holder 0 is the first primary. */
 #define RESTARTING_HOLDER (HOLDER_COUNT - 1)
 #endif
