@@ -55,9 +55,8 @@ def test_old_copies_of_all_disks_do_not_hide_a_write_that_etcd_missed(start_clus
     restore_directories(cluster)
     assert "lacks acknowledged changes" in cluster.get_error("up")
 
-    standby = next(node["name"] for node in nodes if node["state"] == "standby")
     cluster.run_command("down")
-    cluster.run_command("start-node", "etcd-0", standby, *(server["name"] for server in servers))
+    cluster.run_command("start-node", *(node["name"] for node in nodes if node["state"] != "leader"))
     with pytest.raises(batchstore.UnavailableError):
         read_value(cluster, timeout=5)
     assert "adopt-copy" in cluster.get_error("status")
