@@ -72,11 +72,14 @@ uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
   return max_count;
 }
 
-bool CommitLog::is_synced_by(const PositionSet& positions) const {
-  const auto is_synced = [&](const Entry& entry) {
-    return entry.synced_holders.empty() || entry.synced_holders.intersects(positions);
-  };
-  return std::ranges::all_of(entries_, is_synced) && std::ranges::all_of(blocked_entries_, is_synced);
+bool CommitLog::has_holder_of_each_commit(const PositionSet& positions,
+                                          std::span<const CommitIndex> durable_indexes) const {
+  return std::ranges::all_of(entries_, [&](const Entry& entry) {
+    for (const Position holder : entry.holders& positions) {
+      if (entry.synced_holders.contains(holder) || durable_indexes[holder] >= entry.commit.index) return true;
+    }
+    return entry.synced_holders.empty();
+  });
 }
 
 void CommitLog::list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const {

@@ -50,8 +50,9 @@ class CommitLog {
   // Returns the most holders in `positions` that may lack one commit, given each position's durable index.
   uint32_t count_lacking_holders(const PositionSet& positions,
                                  std::span<const CommitIndex> durable_indexes) const;
-  // Returns whether each unstable commit of this term has been synced by a holder in `positions`.
-  bool is_synced_by(const PositionSet& positions) const;
+  // Returns whether some holder in `positions` has each unstable commit of this term.
+  bool has_holder_of_each_commit(const PositionSet& positions,
+                                 std::span<const CommitIndex> durable_indexes) const;
   // Appends the commits after `index` of the rows that `position` holds.
   void list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const;
   void list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const;

@@ -21,6 +21,12 @@ bool has_server(const GroupView& view, ServerId server) {
   return std::ranges::find(view.members, server, &Member::server) != view.members.end();
 }
 
+std::vector<CommitIndex> list_durable_indexes(const GroupState& group) {
+  std::vector<CommitIndex> indexes;
+  for (const MemberSession& session : group.sessions) indexes.push_back(session.reply.progress.durable_index);
+  return indexes;
+}
+
 }  // namespace
 
 MembershipPolicy::MembershipPolicy(const GroupState& group)
@@ -67,7 +73,9 @@ void MembershipPolicy::demote_old_disks(GroupView& view) const {
     // An old store may have tables that have been dropped since. And if the others lack a commit, only a
     // command may decide what to keep.
     const bool has_old_store = group_.recovery.has_old_store(position);
-    if (has_old_store && !group_.commits.is_synced_by(group_.joined)) continue;
+    if (has_old_store &&
+        !group_.commits.has_holder_of_each_commit(group_.joined, list_durable_indexes(group_)))
+      continue;
     const bool has_no_rows = group_.tables.get_entries().empty() && !has_old_store;
     // Otherwise its real disk, which may only be unmounted, is needed, and must count again if it returns.
     if (member.state == MemberState::kCatchingUp || has_no_rows ||
@@ -135,6 +143,7 @@ PositionSet MembershipPolicy::select_evictions(const GroupView& view, const Posi
 }
 
 uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) const {
+<<<<<<< ours
   if (!group_.recovery.get_uncovered_classes().empty()) return group_.view.skip_limit;
   std::vector<CommitIndex> durable_indexes;
   for (const MemberSession& session : group_.sessions)
@@ -143,6 +152,12 @@ uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) co
   return std::min(group_.view.skip_limit,
                   std::max(group_.commits.count_lacking_holders(remaining, durable_indexes),
                            group_.recovery.count_unprepared_holders(remaining, group_.tables)));
+=======
+  if (group_.recovery.has_closed_rows()) return group_.view.skip_limit;
+  const PositionSet remaining = (group_.active | group_.unreachable) - evicted;
+  return std::min(group_.view.skip_limit,
+                  group_.commits.count_lacking_holders(remaining, list_durable_indexes(group_)));
+>>>>>>> theirs
 }
 
 void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& input) {
