@@ -103,7 +103,9 @@ class Cluster:
             # Earlier releases report no pools.
             sizes = {group: pool["n"] for pool in status.get("pools", []) for group in pool["groups"]}
             return all(
-                group["accepts_reads"] and group["accepts_writes"] and group["in_sync"] == sizes.get(group["group"], status["n"])
+                group["accepts_reads"]
+                and group["accepts_writes"]
+                and group["in_sync"] == sizes.get(group["group"], status["n"])
                 for group in status["groups"]
             )
 
