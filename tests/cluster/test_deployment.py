@@ -38,6 +38,39 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     assert "already holds a cluster" in get_error(*arguments)
 
 
+def plan_zones(tmp_path, zone_count, *options):
+    host_file = tmp_path / "hosts.txt"
+    host_file.write_text("".join(f"h{index} 8 r{index // 20} z{index % zone_count}\n" for index in range(60)))
+    return run_batchstore("cluster", "plan", host_file, "--dir", tmp_path / "plan", *options)
+
+
+@pytest.mark.parametrize(("zone_count", "min_distance"), [(3, 40), (4, 41), (5, 48)])
+def test_plan_keeps_writes_and_w_without_any_zone(tmp_path, zone_count, min_distance):
+    result = plan_zones(tmp_path, zone_count, "--json")
+    assert "without zone" not in result.stderr
+    groups = json.loads(result.stdout)["groups"]
+    assert [len(group["zones"]) for group in groups] == [zone_count] * 2
+    for group in groups:
+        assert group["zone_losses"]["survived"] == 1
+        for zone in group["zones"]:
+            assert (zone["service"], zone["f"]) == ("read-write", 24)
+            assert zone["positions"] in (225 // zone_count, 225 // zone_count + 1)
+            assert zone["residual_distance"] >= min_distance
+            assert zone["sampled_t"] >= zone["proven_t"] == max(0, 64 - zone["positions"])
+    nodes = Cluster(tmp_path / "plan").list_nodes()
+    for role in ("etcd", "witness"):
+        assert len({node["zone"] for node in nodes if node["role"] == role}) == 3
+
+
+@pytest.mark.parametrize(
+    ("zone_count", "options", "service"), [(2, [], "unavailable"), (3, ["--code", "replica3"], "data loss")]
+)
+def test_plan_warns_of_a_zone_that_a_group_needs(tmp_path, zone_count, options, service):
+    result = plan_zones(tmp_path, zone_count, *options)
+    assert f"the service of group 0 is '{service}'" in result.stderr
+    assert service in result.stdout
+
+
 @pytest.mark.parametrize(
     ("host_list", "options", "expected_message"),
     [

@@ -90,9 +90,8 @@ def test_a_group_that_lost_all_disks_is_neither_ready_nor_serving(cluster):
 def test_up_fails_but_keeps_a_cluster_that_only_serves_reads(start_cluster):
     cluster = start_cluster(7)
     rows = import_random_table(cluster.cluster_file)
-    servers = cluster.list_nodes(role="server")
-    cluster.run_command("down")
-    for server in servers[:3]:
+    for server in cluster.list_nodes(role="server")[:6:2]:  # Three holders of a row; only two can be evicted.
+        cluster.run_command("stop-node", server["name"])
         shutil.rmtree(server["data_dir"])
         Path(server["data_dir"]).touch()
     assert "keeps running and serves reads" in cluster.get_error("up", "--timeout", 8)

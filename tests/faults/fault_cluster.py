@@ -46,6 +46,12 @@ class FaultCluster(Cluster):
         ]
         return sorted(members, key=lambda node: node["position"])
 
+    def list_unevictable_members(self, group: int = 0) -> list[Json]:
+        """Returns all but f holders of one row, which is one more than the leader can evict."""
+        members = zip(self.list_members(group), self.parameters["generator_columns"], strict=True)
+        holders = [member for member, column in members if int(column, 16) & 1]
+        return holders[: len(holders) - self.parameters["f"]]
+
     def kill_nodes(self, nodes: Iterable[Json]) -> None:
         """Sends SIGKILL to all nodes at once, and waits until they have exited."""
         pids = [node["pid"] for node in nodes]

@@ -65,7 +65,7 @@ def interrupt_command(
 
 def kill_unevictable_servers(cluster: FaultCluster, group: int) -> list[Json]:
     """Kills one server more than the group can evict, so that its snapshots and restores cannot end."""
-    servers = cluster.list_members(group)[: cluster.parameters["distance"] - cluster.parameters["f"]]
+    servers = cluster.list_unevictable_members(group)
     cluster.kill_nodes(servers)
     cluster.wait_for_in_sync_count(group, cluster.parameters["n"] - len(servers))
     return servers

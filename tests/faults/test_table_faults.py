@@ -84,7 +84,7 @@ def test_import_with_a_killed_part_leaves_nothing(table: TableImport) -> None:
 def test_import_that_would_not_be_durable_leaves_nothing(table: TableImport) -> None:
     cluster = table.cluster
     for part_count in PART_COUNTS:
-        servers = cluster.list_members()[: cluster.parameters["distance"] - cluster.parameters["f"]]
+        servers = cluster.list_unevictable_members()
         table.run_until_symbols_arrive(part_count)
         cluster.kill_nodes(servers)
         table.finish_parts(should_succeed=False)

@@ -28,7 +28,7 @@ def test_restore_completes_while_a_server_is_unreachable(start_cluster):
     with batchstore.connect(cluster.cluster_file, timeout=120) as client:
         table = client.create_table("items", ROW_COUNT, 1)
         table.create_snapshot("checkpoint")
-        for node in cluster.list_nodes(role="server", group=1)[:3]:  # The leader can evict only two.
+        for node in cluster.list_nodes(role="server", group=1)[:6:2]:  # The leader can evict only two.
             cluster.run_command("stop-node", node["name"])
         wait_until(lambda: count_written_rows(table, 3), "the table accepts writes")
         table.restore_snapshot("checkpoint")
