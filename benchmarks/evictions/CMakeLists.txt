@@ -1,0 +1,2 @@
+add_executable(eviction_benchmark main.cpp)
+target_link_libraries(eviction_benchmark PRIVATE batchstore_coordinator)
