@@ -212,8 +212,8 @@ void Leader::propose_view() {
   group_.recovery.set_full_disks(full_disks_);
   update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);
   const auto tie_choices = [](const GroupView& other) {
-    return std::tie(other.members, other.drained, other.skip_limit, other.witness_count, other.witnesses,
-                    other.snapshot_cuts, other.restore_cuts, other.opened_revision);
+    return std::tie(other.members, other.drained, other.skip_limit, other.witness_count,
+                    other.server_witnesses, other.snapshot_cuts, other.restore_cuts, other.opened_revision);
   };
   if (tie_choices(view) == tie_choices(group_.view) && !needs_new_epoch()) return;
   for (Position position = 0; position < view.members.size(); ++position) {

@@ -61,7 +61,7 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   if (group_.phase != LeaderPhase::kOpen) return view;
   view.opened_revision = view.address_revision;
   view.witness_count = group_.quorum.choose_witness_count();
-  view.witnesses = {};
+  view.server_witnesses = {};
   return view;
 }
 
@@ -143,21 +143,11 @@ PositionSet MembershipPolicy::select_evictions(const GroupView& view, const Posi
 }
 
 uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) const {
-<<<<<<< ours
   if (!group_.recovery.get_uncovered_classes().empty()) return group_.view.skip_limit;
-  std::vector<CommitIndex> durable_indexes;
-  for (const MemberSession& session : group_.sessions)
-    durable_indexes.push_back(session.reply.progress.durable_index);
   const PositionSet remaining = (group_.active | group_.unreachable) - evicted;
   return std::min(group_.view.skip_limit,
-                  std::max(group_.commits.count_lacking_holders(remaining, durable_indexes),
+                  std::max(group_.commits.count_lacking_holders(remaining, list_durable_indexes(group_)),
                            group_.recovery.count_unprepared_holders(remaining, group_.tables)));
-=======
-  if (group_.recovery.has_closed_rows()) return group_.view.skip_limit;
-  const PositionSet remaining = (group_.active | group_.unreachable) - evicted;
-  return std::min(group_.view.skip_limit,
-                  group_.commits.count_lacking_holders(remaining, list_durable_indexes(group_)));
->>>>>>> theirs
 }
 
 void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& input) {

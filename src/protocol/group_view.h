@@ -82,9 +82,8 @@ struct GroupView {
   std::vector<Member> members;    // By position.
   std::vector<ServerId> drained;  // Servers that an operator has taken out of service.
   uint32_t skip_limit = 0;        // w: the holders of a row that may lack one of its commits.
-  uint32_t witness_count =
-      0;                  // A majority of the cluster file's first so many witnesses can confirm the term.
-  PositionSet witnesses;  // Servers, of which a majority can confirm the term.
+  uint32_t witness_count = 0;     // A majority of this many first witnesses can confirm the term.
+  PositionSet server_witnesses;   // Only from an earlier release. See find_server_witnesses.
   uint32_t address_revision = 0;  // Of the leader's cluster file. No coordinator with a lower one may lead.
   uint32_t move_revision = 0;     // The later address revisions have changed only the read budget.
   uint64_t address_hash = 0;      // Of the leader's nodes. If it is 0, the adjacent fields are unset.

@@ -14,6 +14,6 @@ BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_c
 BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, epoch, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(FenceReply, epoch, complete_index, caught_up_epoch, is_restarted, required_indexes,
-                           deltas, stable_index, remaining_lease, has_reverted_store, has_old_store)
+                           deltas, stable_index, has_reverted_store, has_old_store)
 
 }  // namespace batchstore

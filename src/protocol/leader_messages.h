@@ -14,7 +14,7 @@ namespace batchstore {
 enum class LeaderHealth : uint8_t {
   kIsolated,  // It hears from no majority. Servers count such a message as silence.
   kHealthy,
-  kBlocked,   // Its etcd requests or large packets fail. A standby with neither fault should take over.
+  kBlocked,   // Its etcd requests, large packets or witnesses fail. A standby should take over.
   kStopping,  // It serves until a standby has taken over.
 };
 
@@ -98,7 +98,6 @@ struct FenceReply {
   std::vector<CommitIndex> required_indexes;  // By position: the highest that it knows of.
   std::vector<DeltaReport> deltas;            // All that are not stable.
   CommitIndex stable_index = 0;
-  Duration remaining_lease{};  // Of the last lease that the server may have granted.
   bool has_reverted_store =
       false;                   // Like is_restarted, but known: a store that it no longer uses has deltas.
   bool has_old_store = false;  // The server has not adopted the view, and so is not fenced.
@@ -188,18 +187,17 @@ struct HeartbeatReply {
   uint64_t number = 0;
   Duration request_time{};
   uint64_t probe_sequence = 0;
-  Duration remaining_lease{};  // Of the lease that this reply grants.
   // It awaits a CommitReply. Heartbeats must stay behind that reply, and reveal a stalled stream.
   bool needs_stream = false;
   bool is_idle = false;  // It has no work that heartbeats drive.
   MemberProgress progress;
   MemberHealth health;
   RoundUsage rounds;
-  BATCHSTORE_FIELDS(epoch, number, request_time, probe_sequence, remaining_lease, needs_stream, is_idle,
-                    progress, health, rounds)
+  BATCHSTORE_FIELDS(epoch, number, request_time, probe_sequence, needs_stream, is_idle, progress, health,
+                    rounds)
 };
 
-// A server returns this message unchanged, but only within a session of `term`, its newest.
+// A server or witness returns this message unchanged, but only within its session of the group.
 struct TermProbe {
   static constexpr MessageType kType = MessageType::kTermProbe;
   Epoch term = 0;

@@ -16,8 +16,9 @@ BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 BATCHSTORE_DEFINE_PROTOBUF(RestoreCut, snapshot, table, generation, first_epoch, end_epoch, is_final)
 
 BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
-                           witnesses, witness_count, snapshot_cuts, restore_cuts, branches, address_revision,
-                           move_revision, address_hash, read_budget, opened_revision, history_id)
+                           server_witnesses, witness_count, snapshot_cuts, restore_cuts, branches,
+                           address_revision, move_revision, address_hash, read_budget, opened_revision,
+                           history_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)

@@ -35,8 +35,8 @@ inline WitnessSet find_replaced_witnesses(const ClusterConfig& config, const Gro
 // than 2 * `distance` - 1 is from a leader that also needs heartbeat replies from a majority of all
 // positions.
 inline PositionSet find_server_witnesses(const GroupView& view, size_t distance) {
-  const bool is_complete = view.witnesses.size() >= std::min(view.members.size(), 2 * distance - 1);
-  return is_complete ? view.witnesses : PositionSet{};
+  const bool is_complete = view.server_witnesses.size() >= std::min(view.members.size(), 2 * distance - 1);
+  return is_complete ? view.server_witnesses : PositionSet{};
 }
 
 }  // namespace batchstore

@@ -18,7 +18,8 @@ class InheritedWitnesses : public Scenario {
     std::ranges::for_each(cluster_->coordinators, &Node::crash);
     GroupView view = cluster_->get_view(0);
     view.witness_count = 0;
-    for (Position position = 0; position < kServerWitnessCount; ++position) view.witnesses.insert(position);
+    for (Position position = 0; position < kServerWitnessCount; ++position)
+      view.server_witnesses.insert(position);
     cluster_->world.metadata.entries.at(get_view_key(0)).value = encode_metadata(view);
     for (Position position = 0; position < kPausedCount; ++position) cluster_->servers[position].pause();
     cluster_->coordinators[0].start();
@@ -28,7 +29,7 @@ class InheritedWitnesses : public Scenario {
   void TearDown() override {
     std::ranges::for_each(cluster_->servers, &Node::resume);
     wait_until([&] { return cluster_->get_view(0).witness_count == 3; });
-    EXPECT_TRUE(cluster_->get_view(0).witnesses.empty());
+    EXPECT_TRUE(cluster_->get_view(0).server_witnesses.empty());
     EXPECT_EQ(read_row(kRow).put, 1);
     Scenario::TearDown();
   }
@@ -40,9 +41,9 @@ TEST_F(InheritedWitnesses, ASuccessorWaitsForTheirMajorityAndKeepsThemInTheView)
   int64_t row = 0;
   while (*get_holders(row).begin() < kServerWitnessCount) ++row;
   EXPECT_NE(wait_for_call(start_read({row}, 0, /*timeout=*/2s)), ErrorCode::kOk);
-  EXPECT_EQ(cluster_->get_view(0).witnesses.size(), kServerWitnessCount);
+  EXPECT_EQ(cluster_->get_view(0).server_witnesses.size(), kServerWitnessCount);
   cluster_->servers[0].resume();
-  wait_until([&] { return cluster_->get_view(0).witnesses.empty(); });
+  wait_until([&] { return cluster_->get_view(0).server_witnesses.empty(); });
   read_row(row);
 }
 

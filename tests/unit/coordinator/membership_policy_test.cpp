@@ -106,13 +106,13 @@ TEST_F(MembershipPolicyTest, KeepsAnInheritedLagFlagForTheSettleTimeout) {
 
 TEST_F(MembershipPolicyTest, KeepsTheWitnessesUntilThePredecessorIsDeposed) {
   group_.view.witness_count = 3;
-  group_.view.witnesses = make_range(0, 14);
+  group_.view.server_witnesses = make_range(0, 14);
   add_reports(make_range(7, 14));
   EXPECT_EQ(choose_view().witness_count, 3);
-  EXPECT_EQ(choose_view().witnesses, make_range(0, 14));
+  EXPECT_EQ(choose_view().server_witnesses, make_range(0, 14));
   add_reports(make_range(0, 7));
   EXPECT_EQ(choose_view().witness_count, 0);
-  EXPECT_TRUE(choose_view().witnesses.empty());
+  EXPECT_TRUE(choose_view().server_witnesses.empty());
 }
 
 }  // namespace

@@ -150,7 +150,7 @@ TEST_F(TermQuorumTest, AReplacedWitnessDeposesNoPredecessorUntilATermHasOpened) 
 }
 
 TEST_F(TermQuorumTest, FencesAMajorityOfTheServerWitnessesOfAnEarlierRelease) {
-  view_.witnesses = make_range(0, 3);
+  view_.server_witnesses = make_range(0, 3);
   config_.servers[1].replacement_revision = 1;
   restart_term();
   record_fences(make_range(1, 9));
@@ -160,7 +160,7 @@ TEST_F(TermQuorumTest, FencesAMajorityOfTheServerWitnessesOfAnEarlierRelease) {
 }
 
 TEST_F(TermQuorumTest, IgnoresServerWitnessesThatConfirmNoLeaderAlone) {
-  view_.witnesses = make_range(0, 3);
+  view_.server_witnesses = make_range(0, 3);
   restart_term(/*distance=*/3);
   record_fences(make_range(4, 9));
   EXPECT_TRUE(quorum_.has_fenced_positions());

@@ -118,10 +118,11 @@ TEST(GoldenEncoding, AdministrativeMessages) {
                         .accepts_writes = true,
                         .view = make_sample_view(),
                         .backlog_rounds = {3},
+                        .confirmation_time = {{3}, 4},
                         .metadata_errors = 4,
                         .planning_time = {{1}, 2}},
       "080118012222080910071803214d000000000000002a0e08041001180520062882808080503201084201038801049201"
-      "050a01011002");
+      "050a01011002ea02050a01031004");
 }
 
 TEST(GoldenEncoding, ImportPartMessages) {
@@ -195,7 +196,7 @@ TEST(MetadataFormat, NamesALaterVersion) {
   CatalogHead catalog;
   const absl::Status status =
       decode_metadata_value(wire::encode(kMetadataFormatVersion + 1, catalog), catalog);
-  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("has format version 3"));
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("has format version 4"));
 }
 
 }  // namespace
