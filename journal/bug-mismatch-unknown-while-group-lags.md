@@ -1,5 +1,7 @@
 # A version mismatch ends as an unknown outcome while a group lags
 
+[Table incarnations](table-incarnations.md) have replaced the mechanism and the tests below, and closed what was open.
+
 **Found by** the simulator, in about 1 of 10,000 seeds: 330005857, 340026742, 340042771 and 340044024.
 
 **Symptom.** A compare-and-set whose first attempt was unanswered ended with `kOutcomeUnknown` long before its timeout, without any restore. That outcome is safe, but needless.

@@ -1,5 +1,7 @@
 # A waiting write was applied after a restore
 
+[Table incarnations](table-incarnations.md) have replaced the mechanism and the tests below, and closed what was open.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** Of two queued writes to one row, another client's restore cancelled the first. The second then changed the restored

@@ -8,6 +8,6 @@
 
 **Fix.** A `DeadlineScope` gives the steps one deadline.
 
-**Cost.** A restore needs a timeout of over 2 s, and more if it must check many rows that are under repair.
+**Cost.** A restore needs a longer timeout if it must check many rows that are under repair.
 
 **Test.** `test_the_steps_of_a_restore_share_its_timeout`.

@@ -1,4 +1,6 @@
-# A slow write is cancelled by a restore that preceded it (open)
+# A slow write is cancelled by a restore that preceded it
+
+[Table incarnations](table-incarnations.md) have replaced the mechanism and the tests below, and closed what was open.
 
 **Found by** an independent tester (a model).
 

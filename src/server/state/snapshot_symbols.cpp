@@ -113,6 +113,7 @@ bool SnapshotSymbols::install_symbol(const TableEntry& table, StripeId stripe, B
     replica_.get_store().lose_symbol(cut.snapshot, stripe);
     repairs_.request_repair_unless_active({cut.snapshot, stripe});
   }
+  record_rewrite({table.spec.id, stripe}, newest_epoch);
   if (replica_.write_symbol(table, stripe, symbol)) return true;
   repairs_.request_repair_unless_active({table.spec.id, stripe});
   return false;
@@ -168,15 +169,45 @@ TableId SnapshotSymbols::find_restore_source(const TableEntry& table, Bytes stor
   return 0;
 }
 
+TableId SnapshotSymbols::find_restore_source_of_corrupt_symbol(StripeKey stripe) const {
+  if (repairs_.find_pending_stripe(stripe.table, stripe.stripe) != stripe.stripe)
+    return 0;  // The server has moved.
+  const auto rewrite = rewritten_epochs_.find(stripe);
+  const Epoch max_epoch =
+      std::max(untracked_epoch_, rewrite == rewritten_epochs_.end() ? 0 : rewrite->second);
+  for (const RestoreCut& cut : std::views::reverse(context_.state.get_unfinished_restores())) {
+    if (cut.table == stripe.table) return max_epoch < cut.end_epoch ? cut.snapshot : 0;
+  }
+  return 0;
+}
+
+void SnapshotSymbols::record_rewrite(StripeKey stripe, Epoch newest_epoch) {
+  constexpr size_t kMaxRewriteCount = size_t{1} << 20U;
+  const auto precedes_version = [&](const RestoreCut& cut) {
+    return cut.table == stripe.table && cut.end_epoch <= newest_epoch;
+  };
+  if (std::ranges::none_of(context_.state.get_unfinished_restores(), precedes_version)) return;
+  Epoch& epoch = rewritten_epochs_[stripe];
+  epoch = std::max(epoch, newest_epoch);
+  if (rewritten_epochs_.size() > kMaxRewriteCount) forget_rewrites();
+}
+
+void SnapshotSymbols::forget_rewrites() {
+  rewritten_epochs_.clear();
+  untracked_epoch_ = context_.get_epoch();
+}
+
 // The table's own symbol is read last, because a fold may replace it while the snapshot's is read.
 void SnapshotSymbols::load_table_symbol(StripeKey stripe, ReadMode mode, RestoredSymbol known,
                                         LoadCallback on_symbol) {
   if (context_.state.get_tables().find_visible_table(stripe.table) == nullptr) return on_symbol(nullptr, {});
   auto on_stored = [this, stripe, mode, known = std::move(known), on_symbol = std::move(on_symbol)](
                        const TableEntry* table, Bytes stored) mutable {
-    const TableId snapshot = table == nullptr ? 0 : find_restore_source(*table, stored);
+    const TableId snapshot = table == nullptr ? find_restore_source_of_corrupt_symbol(stripe)
+                                              : find_restore_source(*table, stored);
     if (snapshot == 0) return on_symbol(table, stored);
-    if (snapshot == known.snapshot && !known.symbol.empty()) return on_symbol(table, known.symbol);
+    if (snapshot == known.snapshot && !known.symbol.empty())
+      return on_symbol(context_.state.get_tables().find_visible_table(stripe.table), known.symbol);
     if (snapshot == known.snapshot) {
       repairs_.request_repair_unless_active(stripe);
       return on_symbol(nullptr, {});
@@ -241,7 +272,9 @@ void SnapshotSymbols::begin_restore_pass() {
 void SnapshotSymbols::finish_restore_pass() {
   std::ranges::copy(restores_of_pass_, std::back_inserter(copied_restores_));
   replica_.finish_oldest_restore();
-  if (context_.state.get_unfinished_restores().empty()) copied_restores_.clear();
+  if (!context_.state.get_unfinished_restores().empty()) return;
+  copied_restores_.clear();
+  forget_rewrites();
 }
 
 void SnapshotSymbols::restore_symbol(StripeKey stripe) {

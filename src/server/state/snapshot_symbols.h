@@ -5,7 +5,7 @@
 // that
 //     symbol is marked as lost and its repair is pending.
 // S2. Until a restore is finished, a stored symbol with a version that it has rolled back stands for the
-//     snapshot's own symbol.
+//     snapshot's own symbol. So does a corrupt one that has not been written since the switch.
 #pragma once
 
 #include "server/read/round_gate.h"
@@ -76,6 +76,11 @@ class SnapshotSymbols {
   void load_table_symbol(StripeKey stripe, ReadMode mode, RestoredSymbol known, LoadCallback on_symbol);
   // Returns the snapshot of the newest restore that has rolled back a version in `stored`, or 0.
   TableId find_restore_source(const TableEntry& table, Bytes stored) const;
+  // For a symbol whose versions are unreadable. Returns the snapshot of its table's newest unfinished
+  // restore if the symbol is known to have no later version, or else 0.
+  TableId find_restore_source_of_corrupt_symbol(StripeKey stripe) const;
+  void record_rewrite(StripeKey stripe, Epoch newest_epoch);
+  void forget_rewrites();
   bool has_space_to_restore() const;
   void begin_restore_pass();
   void finish_restore_pass();
@@ -92,6 +97,10 @@ class SnapshotSymbols {
   std::vector<RestoreCut> copied_restores_;   // Those of finished passes.
   StripeId next_stripe_ = 0;
   size_t restoring_count_ = 0;
+  // The newest epoch of each symbol that has gained a version from after an unfinished restore. Complete only
+  // for the restores that switched after `untracked_epoch_`.
+  absl::btree_map<StripeKey, Epoch> rewritten_epochs_;
+  Epoch untracked_epoch_ = context_.get_epoch();
 };
 
 }  // namespace batchstore

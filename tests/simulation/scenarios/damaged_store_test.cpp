@@ -289,14 +289,15 @@ class RestoreOfACorruptRow : public SnapshotScenario {
   TableSpec snapshot_table_;
 };
 
-// Expected to fail: a corrupt symbol has no version, so the snapshot's symbol does not replace it.
-TEST_F(RestoreOfACorruptRow, MakesItReadable) {
+TEST_F(RestoreOfACorruptRow, MakesItReadableAndWritable) {
   corrupt_row_on_all_replicas();
   restore_snapshot(snapshot_table_.name);
-  EXPECT_NONFATAL_FAILURE(read_values(source_), "after reading 19 of 20 rows");
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  EXPECT_THAT(read_values(source_), testing::Each(3));
 }
 
-// Expected to fail: the restore awaits the row's repair, and its holders refuse digests until it has ended.
 TEST_F(RestoreOfACorruptRow, LetsAnEvictedServerWithoutThatRowRejoin) {
   const auto get_member_state = [&] { return cluster_->get_view(0).members[0].state; };
   cluster_->servers[0].crash();
@@ -306,7 +307,76 @@ TEST_F(RestoreOfACorruptRow, LetsAnEvictedServerWithoutThatRowRejoin) {
   restore_snapshot(snapshot_table_.name);
   cluster_->servers[0].start();
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_member_state(), MemberState::kInSync), "MemberState::kInSync");
+  EXPECT_EQ(get_member_state(), MemberState::kInSync);
+}
+
+// The parameter says whether the servers restart between the switch and the damage. The snapshot has zeros.
+class CorruptRowDuringARestore : public SnapshotScenario, public testing::WithParamInterface<bool> {
+ protected:
+  // At this read budget, the restore has not copied the last row back when a test reads it.
+  void SetUp() override {
+    start_cluster({.code = "replica3", .read_budget = 40, .limits = {.symbol_cache_bytes = 0}});
+    create_source({.row_count = 600, .dimension = 1024});
+    create_snapshot("zeros");
+    for (int64_t first_id = 0; first_id < 600; first_id += 100)
+      ASSERT_EQ(put_value(make_id_range(first_id, 100), 1), ErrorCode::kOk);
+    ids_ = {599};
+    ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+    run_for(120s);  // The servers fold the deltas.
+    restore_snapshot("zeros");
+  }
+
+  // Makes the row unreadable where it is stored with `value`, and returns what a lookup then yields.
+  std::optional<float> read_after_damage(float value) {
+    if (GetParam()) restart_cluster_after_power_loss();
+    size_t damaged_count = 0;
+    for (ServerNode& server : cluster_->servers) {
+      const DiskSnapshot directory = server.get_disk().take_snapshot();
+      for (const auto& [name, inode] : directory->entries) {
+        std::vector<float> elements(size_t{1} << 20U);
+        inode->read(0, std::as_writable_bytes(std::span(elements)));
+        const auto index = static_cast<size_t>(std::ranges::find(elements, value) - elements.begin());
+        if (!name.starts_with("symbols-") || index == elements.size()) continue;
+        server.get_disk().make_block_unreadable(name, index * sizeof(float) / kBlockBytes);
+        ++damaged_count;
+      }
+    }
+    EXPECT_EQ(damaged_count, 3);
+    std::vector<float> values(source_.options.dimension);
+    const auto start_lookup = [&](StatusCallback on_complete) {
+      get_core().get_rows(source_, ids_, std::as_writable_bytes(std::span(values)), {}, get_deadline(5s),
+                          std::move(on_complete));
+    };
+    if (!cluster_->run_call<Status>(start_lookup, kCallTimeout).ok()) return std::nullopt;
+    return values.front();
+  }
+
+  void undo_damage() {
+    for (ServerNode& server : cluster_->servers) {
+      for (const std::string& name : server.get_disk().list_files())
+        server.get_disk().make_blocks_readable(name);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Restarts, CorruptRowDuringARestore, testing::Bool());
+
+TEST_P(CorruptRowDuringARestore, NeverLosesALaterWriteToTheSnapshot) {
+  ids_ = {0};
+  ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+  run_for(15s);
+  EXPECT_EQ(read_after_damage(3), std::nullopt);
+  undo_damage();
+  EXPECT_THAT(read_values(source_), testing::Each(3));
+}
+
+// Expected to fail after a restart, since only memory tells that the symbol has had no later write.
+TEST_P(CorruptRowDuringARestore, IsReadFromTheSnapshot) {
+  const bool is_readable = read_after_damage(2) == 0;
+  if (GetParam()) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+    restore_snapshot("zeros");
+  }
+  EXPECT_THAT(read_values(source_), testing::Each(0));
 }
 
 TEST_F(Scenario, RejoinCostIsIndependentOfTheDeclaredTableSize) {
