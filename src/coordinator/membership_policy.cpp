@@ -8,6 +8,8 @@ namespace batchstore {
 namespace {
 
 constexpr int kMaxReturnDelayFactor = 16;  // Times the settle timeout.
+// Bounds the time of one selection of evictions. The next heartbeat's continues with the other candidates.
+constexpr uint64_t kMaxDistanceComputations = 32;
 
 Member make_joiner(const Member& previous, Epoch epoch) {
   return {.server = previous.server,
@@ -134,8 +136,10 @@ PositionSet MembershipPolicy::select_evictions(const GroupView& view, const Posi
   };
   // The common case, also for a whole zone, computes at most two residual distances.
   if (candidates.empty() || can_evict(candidates)) return candidates;
+  const uint64_t computation_limit = group_.classes.get_computation_count() + kMaxDistanceComputations;
   PositionSet evicted;
   for (const Position position : candidates) {
+    if (group_.classes.get_computation_count() >= computation_limit) break;
     evicted.insert(position);
     if (!can_evict(evicted)) evicted.erase(position);
   }

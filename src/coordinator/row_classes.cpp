@@ -5,7 +5,8 @@
 namespace batchstore {
 namespace {
 
-// One choice of a view asks about at most four sets per position.
+// A choice of a view asks about at most four sets per position, and makes progress only while they stay
+// cached.
 constexpr size_t kMaxCachedDistances = 8 * kMaxPositions;
 
 uint32_t subtract_saturated(size_t value, size_t amount) {
@@ -28,7 +29,10 @@ RowClasses::RowClasses(const Layout& layout, uint32_t skipped_holder_percent)
 uint32_t RowClasses::compute_residual_distance(const PositionSet& outdated) const {
   if (residual_distances_.size() == kMaxCachedDistances) residual_distances_.clear();
   const auto [entry, is_new] = residual_distances_.try_emplace(outdated.words);
-  if (is_new) entry->second = layout_.compute_residual_distance(outdated);
+  if (is_new) {
+    entry->second = layout_.compute_residual_distance(outdated);
+    ++computation_count_;
+  }
   return entry->second;
 }
 

@@ -18,6 +18,8 @@ class RowClasses {
   const std::vector<PositionSet>& get_holders() const { return holders_; }
   // Like Layout's, but cached: a leader asks about the same sets at every heartbeat.
   uint32_t compute_residual_distance(const PositionSet& outdated) const;
+  // Returns how many residual distances were not in the cache.
+  uint64_t get_computation_count() const { return computation_count_; }
   // Returns whether the residual distance without `outdated` exceeds f + `skip_limit`.
   bool is_durable_without(const PositionSet& outdated, uint32_t skip_limit = 0) const;
   // Returns the highest w, up to the configured one, with which that holds; or 0 if there is none.
@@ -30,6 +32,7 @@ class RowClasses {
   std::vector<PositionSet> holders_;
   uint32_t max_skip_limit_;
   mutable absl::flat_hash_map<decltype(PositionSet::words), uint32_t> residual_distances_;
+  mutable uint64_t computation_count_ = 0;
 };
 
 }  // namespace batchstore
