@@ -26,8 +26,6 @@ struct ClientContext {
   ClusterFinder* finder = nullptr;                      // Set if the client started without a layout.
   GatewayLink* gateways = nullptr;                      // Null in a node, which asks the leaders.
   bool is_gateway = false;  // It follows the leaders without any call, and passes on their topologies.
-  // How often a leader or a gateway was lost or replaced. The cluster may have another history afterwards.
-  uint64_t leader_loss_count = 0;
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config};

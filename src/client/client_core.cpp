@@ -60,7 +60,7 @@ struct ClientCore::State {
                           const std::shared_ptr<const client::TableContext>& table,
                           Arguments&&... arguments) {
     Status precondition = check_role(required_role);
-    if (precondition.ok()) precondition = tables.check_table(*table);
+    if (precondition.ok()) tables.refresh_table(*table);
     auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
     absl::AnyInvocable<Status()> check_readiness;
     if (!tables.check_groups(*table).ok())
@@ -164,8 +164,6 @@ CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complet
   return state_->start_call<client::ConnectCall>(Role::kReader, deadline, state_->servers,
                                                  std::move(on_complete));
 }
-
-uint64_t ClientCore::get_leader_loss_count() const { return state_->context.leader_loss_count; }
 
 CommitIndex ClientCore::get_commit_index(GroupId group) {
   return state_->groups[group]->get_leader().get_commit_index();

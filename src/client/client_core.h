@@ -87,8 +87,6 @@ class ClientCore final : public PeerReader {
 
   CallId open_connections(Duration deadline, StatusCallback on_complete);
 
-  // See ClientContext::leader_loss_count.
-  uint64_t get_leader_loss_count() const;
   CommitIndex get_commit_index(GroupId group) override;
   void merge_nodes(const Topology& topology) override;
   void cancel_call(CallId call) override;

@@ -162,8 +162,6 @@ class StagedRestore {
     PartProgress progress;
     const MutableBytes progress_row = std::as_writable_bytes(std::span(&progress, 1));
     uint64_t version = 0;
-    const client::ClientThread& thread = *client_.get_state().thread;
-    uint64_t loss_count = thread.get_leader_loss_count();  // From before `version` was read or written.
     const auto load_progress = [&] {
       return progress_->get({&progress_id, 1}, progress_row, {.versions = {&version, 1}});
     };
@@ -171,7 +169,6 @@ class StagedRestore {
     // counts.
     const auto store_progress = [&] {
       const uint64_t expected_version = version;
-      loss_count = thread.get_leader_loss_count();
       Status status = progress_->compare_and_set(progress_id, expected_version, progress_row,
                                                  {.versions = {&version, 1}});
       if (status.code != ErrorCode::kVersionMismatch && status.code != ErrorCode::kOutcomeUnknown)
@@ -196,11 +193,8 @@ class StagedRestore {
       if (steady_clock::now() >= next_poll_time_) status = poll_progress();
       const steady_clock::time_point start_time = steady_clock::now();
       if (status.ok()) status = put_rows(index, row_count);
-      // A cold copy that was taken since then has `version` too, but may lack rows of this batch. The
-      // repetition counts as slow, so that batches shrink until they fit between two losses.
-      const bool must_repeat = thread.get_leader_loss_count() != loss_count;
-      sizer.record_completion(row_count, must_repeat ? steady_clock::time_point{} : start_time);
-      if (!must_repeat) progress.row_count += row_count;
+      sizer.record_completion(row_count, start_time);
+      progress.row_count += row_count;
       if (status.ok()) status = store_progress();
     }
     return status;

@@ -49,22 +49,37 @@ def test_handles_use_the_placement_of_the_current_history(cluster, client, table
 
     for row_id in ADDED_IDS[::-1]:
         assert reader.get(row_id) == row_id
+    writer.refresh_info()
     writer.add(ADDED_IDS, ADDED_IDS[:, None])
     np.testing.assert_array_equal(current.get(ADDED_IDS)[:, 0], 2 * ADDED_IDS)
 
 
-def test_handles_adopt_a_lower_generation(cluster, client, table, restore_copy):
+def test_handles_adopt_the_size_in_the_copy(cluster, client, table):
     for row_count in (150, 200):
         table.resize(row_count)
-    refreshed, reader, writer = (client.open_table("items") for _ in range(3))
-    restore_copy(cluster)
+    refreshed, reader = (client.open_table("items") for _ in range(2))
+    restore_cold_copy(cluster)
     assert refreshed.refresh_info().rows == 100
     with pytest.raises(batchstore.InvalidArgumentError, match="out of range"):
         reader.get(150)
     with pytest.raises(batchstore.InvalidArgumentError, match="out of range"):
-        writer.put(150, [1])
+        refreshed.put(150, [1])
     table.resize(300)
     assert len(table) == 300
+
+
+def test_a_handle_writes_nothing_after_an_adoption_until_it_is_refreshed(cluster, table):
+    table.resize(200)
+    table.put(0, [2])
+    assert table.get(0) == 2
+    restore_cold_copy(cluster)
+    assert table.get(0) == 1
+    for row_id in (0, 150):
+        with pytest.raises(batchstore.Error, match="earlier copy"):
+            table.add(row_id, [5])
+    assert table.refresh_info().rows == 100
+    table.add(0, [10])
+    assert table.get(0) == 11
 
 
 def test_handles_of_discarded_tables_are_not_found(cluster, client, table, restore_copy):
@@ -125,7 +140,13 @@ def test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded(
             row_counts.append(row_count)
             interruptions.pop(0)(cluster)
 
-    imported = client.import_table("imported", tmp_path / "items.safetensors", progress=interrupt_import)
+    def run_import():
+        return client.import_table("imported", tmp_path / "items.safetensors", progress=interrupt_import)
+
+    if restore_copy is restore_cold_copy:
+        with pytest.raises(batchstore.Error, match="earlier copy"):
+            run_import()
+    imported = run_import()
     assert not interruptions
     assert row_counts[-1] < len(ids)
     assert (imported.get(ids) == 1).all()

@@ -86,7 +86,7 @@ def apply_change_in_first_group(cluster, change, name):
         wait_until(try_change, f"the catalog has the table {name}")
 
 
-def test_a_batch_that_spans_a_cold_copy_is_repeated(cluster, client, backup_file):
+def test_a_batch_that_spans_a_cold_copy_is_repeated_by_the_next_attempt(cluster, client, backup_file):
     cluster.run_command("set-read-budget", 500)  # The import then takes over 10 s.
     late_names = {node["name"] for node in cluster.list_nodes(role="server", group=1)}
     other_names = {node["name"] for node in cluster.list_nodes()} - late_names
@@ -102,8 +102,10 @@ def test_a_batch_that_spans_a_cold_copy_is_repeated(cluster, client, backup_file
         restore_cold_copy(cluster)
         is_restored.set()
 
-    imported = client.import_table("items", backup_file, progress=interrupt_batch)
+    with pytest.raises(batchstore.Error, match="earlier copy"):
+        client.import_table("items", backup_file, progress=interrupt_batch)
     assert is_restored.is_set()
+    imported = client.import_table("items", backup_file)
     assert (imported.get(IDS) == 1).all()
 
 

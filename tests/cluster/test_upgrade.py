@@ -6,6 +6,7 @@ import tarfile
 import batchstore
 import numpy as np
 import pytest
+from support.cold_copy import restore_directories, take_cold_copy
 from support.local_cluster import REPOSITORY, Cluster
 from support.planned_cluster import plan_cluster
 from support.workload import assert_table_equals
@@ -60,6 +61,18 @@ def test_every_row_survives_the_upgrade_and_later_writes(old_cluster):
     old_cluster.run_command("down")
     old_cluster.run_command("up")
     old_cluster.run_command("stop-node", "server-1", "server-2", "server-7", "server-8")
+    assert_tables_equal(old_cluster, expected_tables)
+
+
+def test_a_cold_copy_of_the_old_release_is_adopted(old_cluster):
+    expected_tables = load_expected_tables(old_cluster)
+    take_cold_copy(old_cluster)
+    with batchstore.connect(old_cluster.cluster_file) as client:
+        client.open_table("created").add(range(100), np.ones((100, 8)))
+        client.create_table("new", 200, 8)
+    restore_directories(old_cluster)
+    assert "adopt-copy" in old_cluster.get_error("up")
+    old_cluster.run_command("adopt-copy")
     assert_tables_equal(old_cluster, expected_tables)
 
 

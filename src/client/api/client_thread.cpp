@@ -52,14 +52,9 @@ uint64_t get_fork_count() {
   return fork_count.load(std::memory_order_relaxed);
 }
 
-// A cold copy can undo a resize. The nodes cannot distinguish that from one that they have yet to apply.
-bool has_outdated_binding(const CallParts& parts, uint64_t leader_loss_count) {
-  return std::ranges::any_of(parts, [&](const CallPart& part) {
-    if (!part.binding) return false;
-    const std::shared_ptr<const TableSpec> spec = part.binding->get_spec();
-    return requires_larger_table(*spec, {&part.max_id, 1}) ||
-           (part.binding->get_checked_loss_count() != leader_loss_count &&
-            has_added_row(*spec, {&part.max_id, 1}));
+bool has_outdated_binding(const CallParts& parts) {
+  return std::ranges::any_of(parts, [](const CallPart& part) {
+    return part.binding && requires_larger_table(*part.binding->get_spec(), {&part.max_id, 1});
   });
 }
 
@@ -198,22 +193,18 @@ bool ClientThread::wait_for_queued_writes(const OperationPointer& operation) {
 
 void ClientThread::start_operation(const OperationPointer& operation) {
   operation->waiting_timer.reset();
-  has_outdated_binding(operation->request.parts, engine_->core->get_leader_loss_count())
-      ? refresh_bindings(operation)
-      : start_parts(operation);
+  has_outdated_binding(operation->request.parts) ? refresh_bindings(operation) : start_parts(operation);
 }
 
 void ClientThread::refresh_bindings(const OperationPointer& operation) {
   operation->phase = Phase::kRefreshing;
   for (CallPart& part : operation->request.parts) part.spec = part.binding->get_spec();
-  const uint64_t loss_count = engine_->core->get_leader_loss_count();
   operation->refresh_call = engine_->core->update_catalog(
-      ListTables{}, operation->deadline, [this, operation, loss_count](const Result<Catalog>& catalog) {
+      ListTables{}, operation->deadline, [this, operation](const Result<Catalog>& catalog) {
         if (operation->phase != Phase::kRefreshing) return;
         Status status = catalog.get_status();
         for (const CallPart& part : operation->request.parts) {
           if (status.ok()) status = part.binding->update_entry(catalog->tables, part.spec);
-          if (status.ok()) part.binding->set_checked_loss_count(loss_count);
           if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
         }
         status.ok() ? start_parts(operation) : complete_operation(operation, std::move(status));
@@ -274,7 +265,6 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
     const std::scoped_lock lock(mutex_);
     statistics_ = engine_->core->get_statistics();
     engine_->lookup_recorder.fill_statistics(statistics_);
-    leader_loss_count_ = engine_->core->get_leader_loss_count();
   }
   operation->status = std::move(status);
   if (exit_status_) return end_operation_at_exit(*operation);
@@ -433,11 +423,6 @@ ClientStatistics ClientThread::get_statistics() const {
   if (!is_in_this_process()) return {};
   const std::scoped_lock lock(mutex_);
   return statistics_;
-}
-
-uint64_t ClientThread::get_leader_loss_count() const {
-  const std::scoped_lock lock(mutex_);
-  return leader_loss_count_;
 }
 
 }  // namespace batchstore::client

@@ -83,8 +83,6 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   static void begin_exit();
 
   ClientStatistics get_statistics() const;
-  // Returns ClientCore::get_leader_loss_count() as of the last completed call.
-  uint64_t get_leader_loss_count() const;
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
   // False in a forked child, where the thread does not exist and the locks may be held.
   bool is_in_this_process() const;
@@ -143,8 +141,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   bool is_suspended_ = false;
   uint32_t running_callback_count_ = 0;
   uint64_t started_callback_count_ = 0;
-  ClientStatistics statistics_;     // As of the last completed call.
-  uint64_t leader_loss_count_ = 0;  // Likewise.
+  ClientStatistics statistics_;  // As of the last completed call.
 };
 
 }  // namespace client

@@ -29,15 +29,10 @@ class TableBinding {
   // `previous` is get_spec() from before `tables` were requested.
   Status update_entry(const std::vector<TableSpec>& tables, const std::shared_ptr<const TableSpec>& previous);
 
-  // I/O thread only. ClientCore::get_leader_loss_count() when that thread last updated the entry.
-  uint64_t get_checked_loss_count() const { return checked_loss_count_; }
-  void set_checked_loss_count(uint64_t count) { checked_loss_count_ = count; }
-
  private:
   void set_entry(TableSpec table, const TableSpec* parent);
 
   const bool follows_name_;
-  uint64_t checked_loss_count_ = 0;
   mutable std::mutex mutex_;
   uint64_t creation_id_ = 0;
   std::shared_ptr<const TableSpec> spec_;

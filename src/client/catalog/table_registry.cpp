@@ -31,25 +31,11 @@ std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& sp
   return table;
 }
 
-Status TableRegistry::check_table(const TableContext& table) {
-  recheck_missing_tables();
-  if (undecided_creation_ids_.erase(table.spec.creation_id) != 0)
-    mark_missing_tables({table.spec.creation_id});
-  const bool is_missing = missing_creation_ids_.contains(table.spec.creation_id);
-  if (is_missing || !check_groups(table).ok()) {
-    for (const auto& group : groups_) group->get_leader().refresh_view();
-  }
-  return is_missing ? make_missing_table_error() : Status{};
-}
-
-void TableRegistry::recheck_missing_tables() {
-  if (std::exchange(checked_loss_count_, context_.leader_loss_count) == context_.leader_loss_count ||
-      missing_creation_ids_.empty())
-    return;
-  std::vector<uint64_t> creation_ids(missing_creation_ids_.begin(), missing_creation_ids_.end());
-  std::ranges::sort(creation_ids);
-  missing_creation_ids_.clear();
-  mark_missing_tables(std::move(creation_ids));
+void TableRegistry::refresh_table(const TableContext& table) {
+  // It returns if the cluster restarts with a later copy.
+  if (missing_creation_ids_.erase(table.spec.creation_id) != 0) mark_missing_tables({table.spec.creation_id});
+  if (check_groups(table).ok()) return;
+  for (const auto& group : groups_) group->get_leader().refresh_view();
 }
 
 Status TableRegistry::check_groups(const TableContext& table) const {
@@ -78,7 +64,6 @@ void TableRegistry::on_view_change(GroupId group) {
   branch_ids_.resize(groups_.size());
   const bool has_restarted = std::exchange(branch_ids_[group], branch_id).value_or(branch_id) != branch_id;
   has_seen_restart_ |= has_restarted;
-  missing_creation_ids_.clear();  // A later copy may have been restored.
   std::vector<uint64_t> creation_ids;
   for (const auto& [key, table] : tables_) {
     if (has_restarted || table->spec.generation > generation) creation_ids.push_back(table->spec.creation_id);
@@ -98,12 +83,8 @@ void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {
         return table.creation_id == creation_id && table.id >= reply->catalog.next_table_id;
       };
       if (std::none_of(tables_.begin(), tables_.end(), is_awaited)) continue;
-      if (reply->is_cached) {
-        undecided_creation_ids_.insert(creation_id);
-        continue;
-      }
       missing_creation_ids_.insert(creation_id);
-      context_.calls.abort_table_calls(creation_id, make_missing_table_error());
+      if (!reply->is_cached) context_.calls.abort_table_calls(creation_id, make_missing_table_error());
     }
   };
   context_.calls.start_call(

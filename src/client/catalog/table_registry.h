@@ -16,17 +16,15 @@ class TableRegistry {
   TableRegistry(ClientContext& context, const GroupClients& groups) : context_(context), groups_(groups) {}
 
   std::shared_ptr<const TableContext> get_table(const TableSpec& spec);
-  // Returns the error with which a call on the table must fail at once, if any. Asks for the groups that the
-  // client lacks.
-  Status check_table(const TableContext& table);
+  // Call before each call on `table`. Asks for the groups that the client lacks, and aborts the calls on a
+  // table that is still missing.
+  void refresh_table(const TableContext& table);
   // Fails while the client has not learned of all the groups that store `table`.
   Status check_groups(const TableContext& table) const;
   void on_topology_change();
   void on_view_change(GroupId group);
 
  private:
-  // The tables return if the cluster restarts with a later copy, or with its real data directories.
-  void recheck_missing_tables();
   void mark_missing_tables(std::vector<uint64_t> creation_ids);
 
   ClientContext& context_;
@@ -36,9 +34,7 @@ class TableRegistry {
   // Of pools that the client has not learned of. They get their layouts then, and check_groups fails until
   // then.
   std::vector<std::shared_ptr<TableContext>> unplaced_tables_;
-  absl::flat_hash_set<uint64_t> missing_creation_ids_;
-  absl::flat_hash_set<uint64_t> undecided_creation_ids_;  // Only a cached list lacked them.
-  uint64_t checked_loss_count_ = 0;  // ClientContext::leader_loss_count at the last check of those tables.
+  absl::flat_hash_set<uint64_t> missing_creation_ids_;  // The last list lacked them.
   bool has_seen_restart_ = false;
   std::vector<std::optional<uint64_t>> branch_ids_;  // By group, of its last view.
   std::vector<uint64_t> checked_leader_ids_;         // By group.

@@ -188,7 +188,6 @@ void LeaderLink::run_check() {
 }
 
 void LeaderLink::replace_leader(CoordinatorLink* leader) {
-  if (leader_ != nullptr) ++context_.leader_loss_count;
   leader_ = nullptr;
   is_leader_recovering_ = false;
   catalog_generation_ = 0;
@@ -244,7 +243,6 @@ bool LeaderLink::is_view_valid(const GroupView& view) const {
 void LeaderLink::install_view(const ViewReply& reply, Duration request_time) {
   const bool is_same_leader = reply.view.leader_id == view_.leader_id;
   if (!is_same_leader) commit_index_ = {};
-  if (!is_same_leader && has_view()) ++context_.leader_loss_count;
   // The leader's own reply may have overtaken one that a gateway passes on.
   if (!is_same_leader || reply.view.epoch >= view_.epoch) view_ = reply.view;
   view_arrival_time_ = context_.runtime.get_time();
@@ -367,7 +365,6 @@ bool LeaderLink::is_awaiting_gateway() const {
 void LeaderLink::update_route() {
   const PlanRoute route = context_.gateways->get_route(group_);
   if (std::exchange(route_, route) == route) return;
-  ++context_.leader_loss_count;
   gateway_view_send_time_.reset();
   gateway_wait_start_.reset();
   plans_->lose_route();

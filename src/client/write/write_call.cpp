@@ -112,7 +112,7 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
     case ReplyCode::kEarlierIncarnation:
-      return make_stale_handle_status(row, "the table has been restored from a snapshot");
+      return make_stale_handle_status(row, "the table has been restored from a snapshot or an earlier copy");
     case ReplyCode::kLaterIncarnation:
       if (!is_incarnation_undone_) return {};
       return make_stale_handle_status(row, "the cluster has returned to an earlier copy");

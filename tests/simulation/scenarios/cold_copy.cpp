@@ -20,9 +20,9 @@ std::optional<MetadataReply> query_metadata(SimulatedCluster& cluster, ServerId 
     if (MetadataReply reply; decode_message(frame, reply)) result = reply;
   };
   // The first request may use a connection to an earlier process.
-  for (int attempt = 0; attempt < 2 && !result; ++attempt) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
     cluster.message_client.send(cluster.config.servers[server].address, MetadataRequest{});
-    cluster.world.events.run_until([&] { return result.has_value(); }, 100ms);
+    if (cluster.world.events.run_until([&] { return result.has_value(); }, 100ms)) break;
   }
   cluster.message_client.on_reply = nullptr;
   return result;
