@@ -9,7 +9,6 @@
 namespace batchstore {
 
 // Returns the tables whose commits must wait for a later view.
-absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const GroupView& view,
-                                                uint32_t pool = 0);
+absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const GroupView& view, uint32_t pool);
 
 }  // namespace batchstore

@@ -30,7 +30,7 @@ struct TableEntry {
 
 class TableDirectory {
  public:
-  TableDirectory(std::shared_ptr<const Layout> layout, uint32_t pool = 0)
+  TableDirectory(std::shared_ptr<const Layout> layout, uint32_t pool)
       : layout_(std::move(layout)), pool_(pool) {}
   TableDirectory(const TableDirectory&) = delete;
   TableDirectory& operator=(const TableDirectory&) = delete;

@@ -7,9 +7,6 @@
 
 namespace batchstore {
 
-// The first pool's get_operation_group.
-inline constexpr GroupId kOperationGroup = 0;
-
 BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
 
 struct TableReference {

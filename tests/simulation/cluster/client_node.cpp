@@ -125,8 +125,8 @@ void ClientNode::record_write(RowCall& call, const Status& status) {
 }
 
 void ClientNode::start_creation(const std::string& name, const TableOptions& options, Duration timeout,
-                                TableCallback on_complete) {
-  start_named_command(CreateTable{name, options}, name, timeout, std::move(on_complete));
+                                TableCallback on_complete, const std::string& pool) {
+  start_named_command(CreateTable{name, options, 0, pool}, name, timeout, std::move(on_complete));
 }
 
 void ClientNode::start_snapshot(const TableSpec& table, const std::string& name, Duration timeout,
@@ -156,12 +156,12 @@ void ClientNode::start_named_command(CatalogCommand command, const std::string& 
 }
 
 void ClientNode::start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
-                              ImportPart part) {
+                              ImportPart part, const std::string& pool) {
   const auto read_row = [name, options](uint64_t id, MutableBytes content) {
     make_row_codec(name, options, id, /*is_imported=*/true).encode_put(0, content);
     return Status{};
   };
-  core_->import_table(name, options, {read_row}, part, std::move(on_complete));
+  core_->import_table(name, options, {read_row}, part, std::move(on_complete), IfExists::kFail, pool);
 }
 
 void ClientNode::start_command(CatalogCommand command, Duration timeout,

@@ -29,9 +29,9 @@ class ClientNode final : public Node {
                      StatusCallback on_complete);
 
   void start_creation(const std::string& name, const TableOptions& options, Duration timeout,
-                      TableCallback on_complete);
+                      TableCallback on_complete, const std::string& pool = {});
   void start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
-                    ImportPart part = {});
+                    ImportPart part = {}, const std::string& pool = {});
   void start_snapshot(const TableSpec& table, const std::string& name, Duration timeout,
                       TableCallback on_complete);
   // Gives `table` its new incarnation if the call succeeds.

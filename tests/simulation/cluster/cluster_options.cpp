@@ -12,15 +12,32 @@ void append_nodes(std::vector<NodeConfig>& nodes, const std::string& prefix, Gro
   }
 }
 
+std::shared_ptr<const Layout> get_pool_layout(const PoolConfig& pool) {
+  return get_layout({.code = pool.code, .layout_server_count = pool.layout_server_count});
+}
+
 void assign_zones(const ClusterOptions& options, ClusterConfig& config) {
   const auto get_name = [&](size_t index) { return "zone" + std::to_string(index % options.zone_count); };
-  const std::vector<uint32_t> diagonals = get_layout(options)->list_diagonals();
-  for (size_t id = 0; id < config.servers.size(); ++id) {
-    const size_t index = id % (diagonals.size() + options.spares_per_group);
-    config.servers[id].zone = get_name(index < diagonals.size() ? diagonals[index] : index);
+  for (size_t id = 0, index = 0; id < config.servers.size(); ++id, ++index) {
+    NodeConfig& server = config.servers[id];
+    if (id != 0 && server.group != config.servers[id - 1].group) index = 0;
+    const std::vector<uint32_t> diagonals =
+        get_pool_layout(config.get_pool(config.get_pool_id(server.group)))->list_diagonals();
+    server.zone = get_name(index < diagonals.size() ? diagonals[index] : index);
   }
   for (std::vector<NodeConfig>* nodes : {&config.coordinators, &config.gateways, &config.witnesses}) {
     for (size_t index = 0; index < nodes->size(); ++index) (*nodes)[index].zone = get_name(index);
+  }
+}
+
+void append_groups(const ClusterOptions& options, PoolId pool, uint32_t group_count, ClusterConfig& config) {
+  const auto layout = get_pool_layout(config.get_pool(pool));
+  for (; group_count > 0; --group_count) {
+    const GroupId group = config.group_count++;
+    if (!options.later_pools.empty()) config.group_pools.push_back(pool);
+    append_nodes(config.servers, "server", group,
+                 layout->get_parameters().position_count + options.spares_per_group);
+    append_nodes(config.coordinators, "coordinator", group, options.coordinators_per_group);
   }
 }
 
@@ -34,16 +51,26 @@ std::shared_ptr<const Layout> get_layout(const ClusterOptions& options) {
 }
 
 ClusterConfig make_config(const ClusterOptions& options) {
-  const uint32_t position_count = get_layout(options)->get_parameters().position_count;
-  ClusterConfig config{.cluster_id = "simulated", .code = options.code, .read_budget = options.read_budget};
-  config.layout_server_count = std::max(options.layout_server_count, position_count);
-  config.group_count = config.layout_server_count / position_count + options.added_group_count;
+  ClusterConfig config{.cluster_id = "simulated"};
   config.timing = options.timing;
   config.limits = options.limits;
-  for (GroupId group = 0; group < config.group_count; ++group) {
-    append_nodes(config.servers, "server", group, position_count + options.spares_per_group);
-    append_nodes(config.coordinators, "coordinator", group, options.coordinators_per_group);
+  std::vector<PoolOptions> pools{{options.code, options.layout_server_count, options.read_budget}};
+  pools.insert(pools.end(), options.later_pools.begin(), options.later_pools.end());
+  std::vector<PoolConfig> pool_configs;
+  for (const PoolOptions& pool : pools) {
+    const PoolId id = pool_configs.size();
+    const uint32_t position_count =
+        get_layout({.code = pool.code, .layout_server_count = pool.layout_server_count})
+            ->get_parameters()
+            .position_count;
+    const uint32_t server_count = std::max(pool.layout_server_count, position_count);
+    pool_configs.push_back({id == 0 ? kDefaultPoolName : "pool" + std::to_string(id), pool.code,
+                            pool.read_budget, server_count});
+    config.set_pools(pool_configs);
+    append_groups(options, id, server_count / position_count, config);
+    if (pools.size() > 1 && !pool.is_added) config.initial_group_count = config.group_count;
   }
+  append_groups(options, options.added_group_pool, options.added_group_count, config);
   append_nodes(config.gateways, "gateway", 0, options.gateway_count);
   append_nodes(config.witnesses, "witness", 0, options.witness_count);
   if (options.zone_count != 0) assign_zones(options, config);

@@ -6,6 +6,14 @@
 
 namespace batchstore::simulation {
 
+// The fields are those of ClusterOptions, which describes the first pool.
+struct PoolOptions {
+  std::string code = "replica3";
+  uint32_t layout_server_count = 0;
+  uint32_t read_budget = 0;
+  bool is_added = false;  // For the last pool, and without added_group_count: its groups await AddGroups.
+};
+
 struct ClusterOptions {
   std::string code = "simplex7";
   uint32_t layout_server_count = 0;  // 0 means one group of the smallest size.
@@ -20,6 +28,8 @@ struct ClusterOptions {
   uint32_t witness_count = 3;
   uint32_t zone_count =
       0;  // Named "zone<index>". They take the layout's diagonals, and the other nodes, in turn.
+  std::vector<PoolOptions> later_pools;  // Named "pool1", "pool2" and so on.
+  PoolId added_group_pool = 0;           // Its added groups follow the groups of all pools.
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.

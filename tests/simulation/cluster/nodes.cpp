@@ -83,6 +83,11 @@ void ServerNode::check_stop_cause(const absl::Status& cause) {
     get_context().monitor.report_violation(get_name() + " stopped on a full disk: " + cause.ToString());
 }
 
+static std::shared_ptr<const Layout> make_group_layout(const ClusterConfig& config, GroupId group) {
+  const PoolConfig pool = config.get_pool(config.get_pool_id(group));
+  return make_layout(pool.code, pool.layout_server_count).value();
+}
+
 absl::Status ServerNode::start_program(Process& process) {
   const NodeContext& context = get_context();
   files_ = disk_.open_file_system(process.get_runtime());
@@ -102,8 +107,9 @@ absl::Status ServerNode::start_program(Process& process) {
       start();
     });
   };
-  auto server = Server::start({get_config(), context.layout, id_, process.get_runtime(),
-                               process.get_network(), *files_, check_token, exit_process});
+  auto server =
+      Server::start({get_config(), make_group_layout(get_config(), get_config().servers[id_].group), id_,
+                     process.get_runtime(), process.get_network(), *files_, check_token, exit_process});
   check_stop_cause(server.status());
   if (!server.ok()) return server.status();
   server_ = *std::move(server);
@@ -138,9 +144,9 @@ void CoordinatorNode::begin_shutdown() {
 absl::Status CoordinatorNode::start_program(Process& process) {
   log_stamps_.resize(std::max(log_stamps_.size(), LogStampTable::count_words(get_config().servers.size())));
   initial_log_stamps_ = log_stamps_;
-  auto coordinator =
-      Coordinator::start({get_config(), get_context().layout, index_, process.get_runtime(),
-                          process.get_network(), process.get_metadata(), LogStampTable(log_stamps_)});
+  auto coordinator = Coordinator::start(
+      {get_config(), make_group_layout(get_config(), get_config().coordinators[index_].group), index_,
+       process.get_runtime(), process.get_network(), process.get_metadata(), LogStampTable(log_stamps_)});
   if (!coordinator.ok()) return coordinator.status();
   coordinator_ = *std::move(coordinator);
   return absl::OkStatus();

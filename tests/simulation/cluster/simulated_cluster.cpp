@@ -74,6 +74,21 @@ std::vector<Node*> SimulatedCluster::list_zone_nodes(std::string_view zone) {
   return zone_nodes;
 }
 
+std::vector<ServerId> SimulatedCluster::list_servers(GroupId group) const {
+  std::vector<ServerId> ids;
+  for (ServerId id = 0; id < config.servers.size(); ++id) {
+    if (config.servers[id].group == group) ids.push_back(id);
+  }
+  return ids;
+}
+
+PoolId SimulatedCluster::draw_active_pool() {
+  if (config.count_pools() == 1) return 0;
+  const uint32_t group_count =
+      get_active_group_count(config, layout->get_parameters(), get_catalog().group_count);
+  return config.get_pool_id(world.events.get_random().draw_index(group_count));
+}
+
 GroupView SimulatedCluster::get_view(GroupId group) const {
   return read_metadata<GroupView>(world.metadata, get_view_key(group));
 }

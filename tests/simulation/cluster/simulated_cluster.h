@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "config/cluster_layout.h"
 #include "simulation/cluster/client_node.h"
 #include "simulation/cluster/cluster_options.h"
 #include "simulation/cluster/message_client.h"
@@ -24,6 +25,10 @@ class SimulatedCluster {
   CoordinatorNode* find_leader(GroupId group);
   // Returns the zone's servers, coordinators, gateways and witnesses.
   std::vector<Node*> list_zone_nodes(std::string_view zone);
+  const Layout& get_group_layout(GroupId group) const { return *layouts[config.get_pool_id(group)]; }
+  std::vector<ServerId> list_servers(GroupId group) const;
+  // Returns a random pool that can take a table. With one pool, it draws no random number.
+  PoolId draw_active_pool();
   // Returns the view in the metadata store.
   GroupView get_view(GroupId group) const;
   Catalog get_catalog() const;
@@ -53,7 +58,8 @@ class SimulatedCluster {
 
   World world;
   const ClusterConfig config;
-  const std::shared_ptr<const Layout> layout;
+  const std::shared_ptr<const Layout> layout;  // Of the first pool.
+  const PoolLayouts layouts = make_pool_layouts(config).value();
   SafetyMonitor monitor{config};
   const NodeContext context;
   const TraceScope trace{world.events};

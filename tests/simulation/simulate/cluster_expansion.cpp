@@ -13,8 +13,10 @@ using namespace std::chrono_literals;
 ClusterExpansion::ClusterExpansion(SimulatedCluster& cluster) : cluster_(cluster) {
   if (is_finished()) return;
   ClusterConfig config = cluster.config;
-  --config.group_count;
-  const auto is_added = [&](const NodeConfig& node) { return node.group == config.group_count; };
+  config.group_count = get_active_group_count(config, cluster.layout->get_parameters(), 0);
+  config.group_pools.resize(std::min<size_t>(config.group_pools.size(), config.group_count));
+  if (config.list_groups(config.count_pools() - 1).empty()) config.other_pools.pop_back();
+  const auto is_added = [&](const NodeConfig& node) { return node.group >= config.group_count; };
   std::erase_if(config.servers, is_added);
   std::erase_if(config.coordinators, is_added);
   for (size_t index = 0; index < config.coordinators.size(); ++index) {

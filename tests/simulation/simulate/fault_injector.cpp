@@ -30,21 +30,19 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Disk
 }
 
 void FaultInjector::choose_victims() {
-  const LayoutParameters& parameters = cluster_.layout->get_parameters();
   const auto [hot_group, holders] = workload_.draw_hot_row_holders();
   const GroupView view = cluster_.get_view(hot_group);
   for (const Position position : holders) hot_holders_.insert(view.members[position].server);
-  const size_t group_size = cluster_.servers.size() / cluster_.config.group_count;
   const size_t coordinator_count = cluster_.coordinators.size() / cluster_.config.group_count;
-  const size_t faulty_count = is_unlimited()                  ? group_size
-                              : mode_ == FaultMode::kRollback ? parameters.distance - 1
-                                                              : parameters.fault_limit;
   const bool needs_takeovers = mode_ == FaultMode::kSurvivable && !can_fail_metadata_;
   faulty_witness_count_ = cluster_.witnesses.size() / (needs_takeovers ? 2 : 1);
   if (mode_ == FaultMode::kSurvivable) faulty_zone_ = random_.draw_element(cluster_.config.servers).zone;
   for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
-    std::vector<ServerId> servers(group_size);
-    std::iota(servers.begin(), servers.end(), static_cast<ServerId>(group * group_size));
+    std::vector<ServerId> servers = cluster_.list_servers(group);
+    const LayoutParameters& parameters = cluster_.get_group_layout(group).get_parameters();
+    const size_t faulty_count = is_unlimited()                  ? servers.size()
+                                : mode_ == FaultMode::kRollback ? parameters.distance - 1
+                                                                : parameters.fault_limit;
     random_.shuffle_elements(servers);
     if (random_.draw_boolean(0.5)) {
       std::ranges::stable_partition(servers, [&](ServerId server) { return hot_holders_.contains(server); });

@@ -22,12 +22,14 @@ FaultResponseMonitor::FaultResponseMonitor(SimulatedCluster& cluster)
       initial_failed_load_count_(count_failed_loads()),
       initial_refusal_count_(get_probe_counts()["copy.memory_full"]) {
   const Catalog catalog = cluster.get_catalog();
-  // No change has waited for a group that is not active, so it may have an older catalog.
   const uint32_t active_count =
       get_active_group_count(cluster.config, cluster.layout->get_parameters(), catalog.group_count);
-  for (GroupId group = 0; group < cluster.config.group_count; ++group)
-    last_fences_.push_back(
-        {.view = cluster.get_view(group), .catalog = group < active_count ? catalog : Catalog{}});
+  for (GroupId group = 0; group < cluster.config.group_count; ++group) {
+    // No change has waited for a group that is not active, or for another pool, so it may have an older
+    // catalog.
+    const bool is_current = group < active_count && cluster.config.count_pools() == 1;
+    last_fences_.push_back({.view = cluster.get_view(group), .catalog = is_current ? catalog : Catalog{}});
+  }
   cluster.set_frame_hook([this](const FrameInfo& info) {
     if (Fence fence; decode_message(info.frame, fence)) check_fence(fence);
     return FrameAction::kDeliver;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "common/bytes.h"
+
 namespace batchstore::simulation {
 namespace {
 
@@ -45,6 +47,31 @@ Limits draw_limits(Random& random) {
   return limits;
 }
 
+// Has its own random numbers, so a seed's other options do not depend on them.
+void draw_later_pools(Random random, ClusterOptions& options) {
+  if (!random.draw_boolean(0.3)) return;
+  for (int count = random.draw_element({1, 1, 1, 2}); count > 0; --count) {
+    PoolOptions& pool = options.later_pools.emplace_back();
+    pool.code = random.draw_element({"replica3", "replica3", "replica5", "simplex7", "parity3,parity3"});
+    const LayoutParameters& parameters = get_layout({.code = pool.code})->get_parameters();
+    pool.layout_server_count = parameters.is_replicated
+                                   ? parameters.position_count + random.draw_element({0, 2})
+                                   : parameters.position_count * random.draw_element({1, 1, 2});
+    pool.read_budget = random.draw_element({0, 500, 5000});
+  }
+  options.added_group_pool = random.draw_index(options.later_pools.size() + 1);
+  if (options.added_group_count == 0) options.later_pools.back().is_added = random.draw_boolean(0.2);
+}
+
+std::string describe_later_pools(const ClusterOptions& options) {
+  std::string text;
+  for (const PoolOptions& pool : options.later_pools) {
+    text += fmt::format("; {} pool of {} on {} servers, read_budget {}", pool.is_added ? "added" : "further",
+                        pool.code, pool.layout_server_count, pool.read_budget);
+  }
+  return text;
+}
+
 }  // namespace
 
 ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
@@ -74,6 +101,7 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   options.gateway_count = static_cast<uint32_t>(random.draw_integer(0, 3));
   options.witness_count = random.draw_element({0, 1, 1, 2, 3, 3, 3, 5});
   options.zone_count = random.draw_element({0, 0, 3, 3, 5});
+  if (layout.empty()) draw_later_pools(Random(mix_bits(seed)), options);
   return options;
 }
 
@@ -82,26 +110,30 @@ std::string describe_options(const ClusterOptions& options) {
   const Timing& timing = options.timing;
   const Limits& limits = options.limits;
   return fmt::format(
-      "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, {} witnesses, {} zones, "
-      "read_budget "
-      "{}, "
-      "max_drift_ppm {}; in "
-      "ms: "
-      "heartbeat_interval {}, lag_timeout {}, eviction_timeout {}, lease_duration {}, delta_retention {}, "
-      "replacement_delay "
-      "{}; "
-      "token_burst {}, queued_reads {}, queued_write_bytes {}, retained_delta_bytes {}, remembered_writes "
-      "{}, "
-      "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
-      "skipped_holder_percent {}",
-      options.code, config.group_count, options.added_group_count, config.servers.size(),
-      config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.zone_count,
-      options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
-      timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
-      timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
-      limits.retained_delta_bytes, limits.deduplication_capacity, limits.unstable_commits,
-      limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes,
-      limits.skipped_holder_percent);
+             "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, {} witnesses, {} "
+             "zones, "
+             "read_budget "
+             "{}, "
+             "max_drift_ppm {}; in "
+             "ms: "
+             "heartbeat_interval {}, lag_timeout {}, eviction_timeout {}, lease_duration {}, delta_retention "
+             "{}, "
+             "replacement_delay "
+             "{}; "
+             "token_burst {}, queued_reads {}, queued_write_bytes {}, retained_delta_bytes {}, "
+             "remembered_writes "
+             "{}, "
+             "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
+             "skipped_holder_percent {}",
+             options.code, config.group_count, options.added_group_count, config.servers.size(),
+             config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.zone_count,
+             options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms,
+             timing.lag_timeout / 1ms, timing.eviction_timeout / 1ms, timing.lease_duration / 1ms,
+             timing.delta_retention / 1ms, timing.replacement_delay / 1ms, limits.token_burst,
+             limits.queued_reads, limits.queued_write_bytes, limits.retained_delta_bytes,
+             limits.deduplication_capacity, limits.unstable_commits, limits.remembered_changes,
+             limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.skipped_holder_percent) +
+         describe_later_pools(options);
 }
 
 void draw_environment(SimulatedCluster& cluster) {

@@ -27,7 +27,9 @@ bool StateWorkload::create_tables(ClientNode& client) {
   const TableOptions options{.row_count = 12, .dimension = random_.draw_element({1U, 3U, 16U})};
   for (size_t index = 0; index < rows_.size(); ++index)
     rows_[index].id = static_cast<int64_t>(4 * index + random_.draw_index(4));
-  return run_command(CreateTable{"trained", options}, parent_) &&
+  return run_command(CreateTable{"trained", options, 0,
+                                 cluster_.config.get_pool(cluster_.draw_active_pool()).pool_name},
+                     parent_) &&
          run_command(CreateOptimizerState{parent_, OptimizerKind::kAdam}, state_);
 }
 

@@ -61,7 +61,7 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
   // Only new tables and added rows use an added group.
   const bool has_added_group = get_active_group_count(cluster.config, cluster.layout->get_parameters(), 0) <
                                cluster.config.group_count;
-  if (has_added_group || random_.draw_boolean(0.5))
+  if (has_added_group || cluster.config.count_pools() > 1 || random_.draw_boolean(0.5))
     workers_.push_back({&cluster.clients.front(), true, 0, 1s});
   // Only several groups can lend rounds to each other, and few seeds have them.
   if (cluster.config.read_budget != 0 && random_.draw_boolean(cluster.config.group_count > 1 ? 0.6 : 0.2)) {
@@ -84,7 +84,7 @@ void Workload::add_target(const TableSpec& spec) {
   spdlog::info("table {} is {}, with {} rows of dimension {}", spec.id, spec.name, spec.options.row_count,
                spec.options.dimension);
   Target& target = targets_.emplace_back(Target{&cluster_.add_table(spec)});
-  const LayoutParameters& parameters = cluster_.layout->get_parameters();
+  const LayoutParameters& parameters = cluster_.layouts[spec.pool]->get_parameters();
   const Placement placement(spec, parameters);
   const auto draw_row = [&] { return static_cast<int64_t>(random_.draw_index(spec.options.row_count)); };
   for (uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
@@ -234,9 +234,10 @@ bool Workload::check_writes_succeed() {
 
 std::pair<GroupId, PositionSet> Workload::draw_hot_row_holders() {
   const Target& target = targets_.front();
-  const Placement placement(target.table->spec, cluster_.layout->get_parameters());
+  const Layout& layout = *cluster_.layouts[target.table->spec.pool];
+  const Placement placement(target.table->spec, layout.get_parameters());
   const RowLocation row = placement.locate_row(random_.draw_element(target.hot_rows));
-  return {row.group, cluster_.layout->get_holders(row.pattern, row.slot)};
+  return {row.group, layout.get_holders(row.pattern, row.slot)};
 }
 
 void Workload::restart_client(ClientNode& client) {

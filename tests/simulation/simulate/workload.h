@@ -64,7 +64,7 @@ class Workload {
   void start_table_change(Worker& worker, Duration timeout);
   void start_new_table(ClientNode& client, bool is_imported, Duration timeout, StatusCallback on_complete);
   void start_import(ClientNode& client, const std::string& name, const TableOptions& options,
-                    TableCallback on_complete);
+                    const std::string& pool_name, TableCallback on_complete);
   void add_target_once(const TableSpec& spec);
   void reconcile_catalog();
 

@@ -25,7 +25,10 @@ bool Workload::add_initial_table(bool is_imported) {
 void Workload::start_new_table(ClientNode& client, bool is_imported, Duration timeout,
                                StatusCallback on_complete) {
   const std::string name = (is_imported ? "imported" : "created") + std::to_string(table_name_count_++);
-  const TableOptions options = draw_table_options(random_, cluster_.layout->get_parameters(), is_imported);
+  const PoolId pool = cluster_.draw_active_pool();
+  const std::string pool_name = cluster_.config.get_pool(pool).pool_name;
+  const TableOptions options =
+      draw_table_options(random_, cluster_.layouts[pool]->get_parameters(), is_imported);
   spdlog::info("adding table {}", name);
   TableCallback on_table = [this,
                             on_complete = std::move(on_complete)](const Result<TableSpec>& spec) mutable {
@@ -33,21 +36,21 @@ void Workload::start_new_table(ClientNode& client, bool is_imported, Duration ti
     if (!spec.ok()) spdlog::info("the table was not added: {}", spec.get_status().message);
     on_complete(spec.get_status());
   };
-  is_imported ? start_import(client, name, options, std::move(on_table))
-              : client.start_creation(name, options, timeout, std::move(on_table));
+  is_imported ? start_import(client, name, options, pool_name, std::move(on_table))
+              : client.start_creation(name, options, timeout, std::move(on_table), pool_name);
 }
 
 // `client` runs part 0, and random clients run the others. Any part's success acknowledges the table.
 void Workload::start_import(ClientNode& client, const std::string& name, const TableOptions& options,
-                            TableCallback on_complete) {
+                            const std::string& pool_name, TableCallback on_complete) {
   const uint32_t part_count = random_.draw_element({1U, 1U, 2U, 3U, 5U});
-  client.start_import(name, options, std::move(on_complete), {0, part_count});
+  client.start_import(name, options, std::move(on_complete), {0, part_count}, pool_name);
   for (uint32_t index = 1; index < part_count; ++index) {
     const auto on_table = [this](const Result<TableSpec>& spec) {
       if (spec.ok()) add_target_once(*spec);
     };
-    cluster_.clients[random_.draw_index(cluster_.clients.size())].start_import(name, options, on_table,
-                                                                               {index, part_count});
+    cluster_.clients[random_.draw_index(cluster_.clients.size())].start_import(
+        name, options, on_table, {index, part_count}, pool_name);
   }
 }
 

@@ -15,7 +15,8 @@ std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group)
   for (size_t position = 0; position < view.members.size(); ++position) {
     if (std::ranges::binary_search(servers, view.members[position].server)) positions.insert(position);
   }
-  if (2 * positions.size() >= view.members.size() || !cluster_.layout->is_durable_without(positions))
+  if (2 * positions.size() >= view.members.size() ||
+      !cluster_.get_group_layout(group).is_durable_without(positions))
     return {};
   return servers;
 }

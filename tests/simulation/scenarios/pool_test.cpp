@@ -1,0 +1,140 @@
+// Clusters with a coded pool of two groups and a replicated pool.
+#include <set>
+
+#include "simulation/scenarios/catalog_scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+constexpr GroupId kReplicaGroup = 2;
+
+class Pools : public CatalogScenario {
+ protected:
+  void start_pools(uint32_t gateway_count = 0, bool is_added = false) {
+    start_cluster({.layout_server_count = 14,
+                   .read_budget = 500,
+                   .gateway_count = gateway_count,
+                   .later_pools = {{.code = "replica3", .read_budget = 500, .is_added = is_added}}});
+  }
+
+  Result<TableSpec> create_in_pool(const std::string& name, PoolId pool, bool is_imported = false,
+                                   size_t client = 0) {
+    const std::string pool_name = cluster_->config.get_pool(pool).pool_name;
+    const TableOptions options{.row_count = 100, .dimension = 16};
+    const auto start_call = [&](TableCallback on_complete) {
+      ClientNode& node = cluster_->clients[client];
+      is_imported ? node.start_import(name, options, std::move(on_complete), {}, pool_name)
+                  : node.start_creation(name, options, kCallTimeout, std::move(on_complete), pool_name);
+    };
+    return cluster_->run_call<Result<TableSpec>>(start_call, 2 * kCallTimeout);
+  }
+
+  void cut_pool_power(PoolId pool) {
+    const ClusterConfig& config = cluster_->config;
+    for (ServerId id = 0; id < config.servers.size(); ++id) {
+      if (config.get_pool_id(config.servers[id].group) == pool) cluster_->servers[id].lose_power();
+    }
+    for (size_t index = 0; index < config.coordinators.size(); ++index) {
+      if (config.get_pool_id(config.coordinators[index].group) == pool)
+        cluster_->coordinators[index].lose_power();
+    }
+  }
+
+  // The group keeps its leader, which learns of no further catalog.
+  void disconnect_from_etcd(GroupId group) {
+    for (const NodeConfig& node : cluster_->config.coordinators) {
+      if (node.group == group) cluster_->world.links.block_link(node.name, kMetadataHost);
+    }
+  }
+};
+
+class FailedPool : public Pools, public ::testing::WithParamInterface<std::tuple<PoolId, uint32_t>> {};
+
+TEST_P(FailedPool, StopsOnlyItsOwnTables) {
+  const auto [failed_pool, gateway_count] = GetParam();
+  const PoolId pool = 1 - failed_pool;
+  start_pools(gateway_count);
+  cut_pool_power(failed_pool);
+  ClientNode& client = cluster_->add_client({.cache_bytes = 0});
+  ClusterConfig client_file = cluster_->config;
+  client_file.servers.clear();
+  client.restart_with_config(client_file);
+  const auto connect = [&](StatusCallback on_complete) {
+    client.get_core().open_connections(client.get_process()->get_runtime().get_time() + kCallTimeout,
+                                       std::move(on_complete));
+  };
+  EXPECT_EQ(cluster_->run_call<Status>(connect, 2 * kCallTimeout).message, "");
+  for (const bool is_imported : {false, true}) {
+    const std::string name = is_imported ? "imported" : "created";
+    const Result<TableSpec> spec = create_in_pool(name, pool, is_imported, /*client=*/2);
+    ASSERT_EQ(spec.get_status().message, "");
+    table_ = &cluster_->add_table(*spec);
+    write_row(WriteKind::kPut, kRow, 2);
+    EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 100), 2)), ErrorCode::kOk);
+    EXPECT_EQ(run_command(CreateSnapshots{{{*spec, name + ".saved"}}}, 2).get_status().message, "");
+  }
+  EXPECT_EQ(create_in_pool("refused", failed_pool).get_status().code, ErrorCode::kUnavailable);
+}
+
+INSTANTIATE_TEST_SUITE_P(PoolsAndGateways, FailedPool,
+                         ::testing::Combine(::testing::Values(0U, 1U), ::testing::Values(0U, 2U)));
+
+TEST_F(Pools, ASnapshotOfBothPoolsNeedsBothAndDoesNotKeepWritesPaused) {
+  start_pools();
+  const TableSpec replicated = *create_in_pool("replicated", 1);
+  const auto make_command = [&](const std::string& suffix) {
+    return CreateSnapshots{{{replicated, "replicated" + suffix}, {table_->spec, "rows" + suffix}}};
+  };
+  EXPECT_EQ(run_command(make_command(".1")).get_status().message, "");
+  cut_pool_power(1);
+  EXPECT_FALSE(run_command(make_command(".2")).ok());
+  write_row(WriteKind::kPut, kRow);
+  wait_until([&] { return cluster_->get_catalog().tables.size() == 4; });
+}
+
+TEST_F(Pools, AListWithoutEtcdHasTheAcknowledgedChangesOfEveryPool) {
+  start_pools();
+  disconnect_from_etcd(kReplicaGroup);
+  ASSERT_EQ(create_in_pool("new", 0).get_status().message, "");
+  cluster_->world.metadata.is_available = false;
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(run_command(ListTables{})->tables.size(), 2U);
+  cluster_->world.metadata.is_available = true;
+}
+
+TEST_F(Pools, ARenameWaitsForThePoolOfTheTableThatItReplaces) {
+  start_pools();
+  ASSERT_TRUE(create_in_pool("model", 1).ok());
+  const TableSpec successor = *create_in_pool("model.new", 0);
+  disconnect_from_etcd(kReplicaGroup);
+  EXPECT_EQ(run_command(RenameTable{successor, "model", true}).get_status().code, ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(Pools, LeadersLendRoundsOnlyWithinTheirPool) {
+  start_pools();
+  std::set<GroupId> groups;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    for (const NodeConfig& node : cluster_->config.coordinators) {
+      if (get_message_type(info.frame) == MessageType::kGroupLoad && node.name == info.destination)
+        groups.insert(node.group);
+    }
+    return FrameAction::kDeliver;
+  });
+  for (int count = 0; count < 5; ++count)
+    EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 1000))), ErrorCode::kOk);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(groups, (std::set<GroupId>{0, 1}));
+}
+
+TEST_F(Pools, AnAddedPoolTakesTablesOnceItIsActiveAndReachesOldClients) {
+  start_pools(/*gateway_count=*/0, /*is_added=*/true);
+  EXPECT_NE(create_in_pool("early", 1).get_status().message.find("is still being added"), std::string::npos);
+  ASSERT_TRUE(run_command(AddGroups{3}).ok());
+  table_ = &cluster_->add_table(*create_in_pool("replicated", 1));
+  ClusterConfig old_config = make_config({.layout_server_count = 14, .read_budget = 500});
+  cluster_->clients[0].restart_with_config(old_config);
+  write_row(WriteKind::kPut, kRow);
+  EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 100))), ErrorCode::kOk);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
