@@ -4,7 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
 import batchstore
 import numpy as np
@@ -37,18 +37,20 @@ def test_restore_completes_while_a_server_is_unreachable(start_cluster):
         assert count_written_rows(table, 3) > 0
 
 
-def test_the_steps_of_a_restore_share_its_timeout(local_cluster, create_table, pause_nodes):
-    source = create_table()
-    snapshot = source.create_snapshot(f"{source.name}-snapshot")
-    with local_cluster.connect(timeout=5) as client, ThreadPoolExecutor() as executor:
-        table = client.open_table(source.name)
-        with ExitStack() as etcd_pause:
-            with pause_nodes("server"):  # Delays the check of the snapshot.
-                restore = executor.submit(table.restore_snapshot, snapshot.name)
+def test_the_steps_of_a_restore_share_its_timeout(start_cluster):
+    """The check waits for 3 s, and the switch until 6.5 s. Each alone would fit the timeout."""
+    cluster = start_cluster(9, "--code", "replica3", *NO_FAILURE_DETECTION)
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        create_checkpoint(client, 1)
+    servers = cluster.list_nodes(role="server")
+    with batchstore.connect(cluster.cluster_file, timeout=5) as client, ThreadPoolExecutor() as executor:
+        table = client.open_table("f0")
+        with pause_servers(servers[:1]):
+            with pause_servers(servers[1:4]):
+                restore = executor.submit(table.restore_snapshot, "f0-saved")
                 wait_until(restore.running, "the restore is called")
                 time.sleep(3)
-                etcd_pause.enter_context(pause_nodes("etcd"))  # Delays the change of the catalog.
-            time.sleep(3.5)  # The second step alone would have time left.
+            time.sleep(3.5)
         with pytest.raises(batchstore.Error, match=r"timed out|timeout"):
             restore.result()
 
