@@ -46,11 +46,9 @@ struct CallOptions {
   std::optional<std::chrono::nanoseconds> timeout;
   // Empty, or one element per id: receives the version read or written. 0 means never written.
   std::span<uint64_t> versions;
-  // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
-  // refused before it starts calls it on the calling thread. After exit() inside it, all clients finish
-  // their queued writes. This client cancels its other calls, and no wait for one of its calls ends. If the
-  // process has ever queued a write, no further callback runs, and no wait for a call with a callback ends.
-  // Nor does the main thread return from queuing a write, or from a wait or flush for one.
+  // Called once with the result: by the call itself if that is refused before it starts, else on the client's
+  // callback thread, in the order of completion. It may block, use any client, and exit. No call or wait
+  // depends on it, so it can run after Operation::wait or cancel has returned.
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;
@@ -72,8 +70,9 @@ struct ClientStatistics {
   LookupPhases lookup_phases;   // Summed over `lookups`.
 };
 
-// A call in progress. The call's buffers must stay valid until it completes or cancel() returns.
-// Destroying the handle does not cancel the call.
+// A call in progress. The call's buffers must stay valid until it completes or cancel() returns, also
+// during exit(). A write's ids and values are not used after its method has returned. Destroying the handle
+// does not cancel the call.
 class Operation {
  public:
   Status wait() const;
@@ -231,10 +230,10 @@ struct OpenOptions {
   std::optional<uint64_t> incarnation;
 };
 
-// Destroying the last Client and Table handle waits for the queued writes, and then cancels the calls in
-// progress. On the client's I/O thread, it does so in the background. The process's exit waits for them too.
-// Both print an error that enqueue_writes and flush have not returned to standard error. The process then
-// cannot exit with status 0.
+// Destroying the last Client and Table handle waits for the queued writes, cancels the calls in progress and,
+// outside a callback, joins the callback thread. The process's exit waits for the queued writes too. Both
+// print an error that enqueue_writes and flush have not returned to standard error. The process then cannot
+// exit with status 0.
 class Client {
  public:
   // Reads the cluster file and the client secret that it names. Connections are opened on demand.
@@ -272,9 +271,9 @@ class Client {
   Status get_many(std::span<const TableLookup> lookups, CallOptions options = {}) const;
   Status write_many(std::span<const TableWrite> writes, CallOptions options = {}) const;
 
-  // Like write_many_async, but copies the ids and values, and blocks while max_queued_writes such calls are
-  // in progress. Any later call of this client on one of these rows starts after this one has ended. If an
-  // earlier queued write has failed, this returns its error instead, once, and queues nothing.
+  // Like write_many_async, but blocks while max_queued_writes such calls are in progress. Any later call of
+  // this client on one of these rows starts after this one has ended. If an earlier queued write has failed,
+  // this returns its error instead, once, and queues nothing.
   Result<Operation> enqueue_writes(std::span<const TableWrite> writes, CallOptions options = {}) const;
   // Waits for the writes queued so far, and returns their error unless enqueue_writes or flush already has.
   Status flush() const;

@@ -47,8 +47,8 @@ const Operation& BufferedOperation::get_operation() const {
 }
 
 CallOptions BufferedOperation::make_options(Timeout timeout) const {
-  CallOptions options{
-      .on_complete = [signal = completion_signal_](const Status&) { signal->notify_subscribers(); }};
+  CallOptions options{.on_complete = client::InternalCallback{
+                          [signal = completion_signal_](const Status&) { signal->notify_subscribers(); }}};
   if (timeout) options.timeout = convert_timeout(*timeout);
   return options;
 }

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "bench/row_content.h"
+#include "client/api/callback_thread.h"
 
 namespace batchstore {
 namespace {
@@ -174,7 +175,9 @@ void Worker::start_call(Call& call) {
   call.wall_start_time = get_wall_time();
   CallOptions options{.timeout = timeout,
                       .versions = call.versions,
-                      .on_complete = [this, &call](const Status& status) { finish_call(call, status); },
+                      .on_complete = client::InternalCallback{[this, &call](const Status& status) {
+                        finish_call(call, status);
+                      }},
                       .phases = &call.lookup_phases};
   if (is_write) {
     table_.put_async(ids, rows, std::move(options));

@@ -119,12 +119,6 @@ void CallRegistry::run_callback(Call& call) {
   if (call.on_complete_) std::exchange(call.on_complete_, nullptr)(*call.result_);
 }
 
-// The interrupted timer cannot fire again.
-void CallRegistry::abandon_running_callback() {
-  retire_timer_ = runtime_.create_timer([this] { retire_finished_calls(); });
-  retire_timer_->set_deadline(Duration{});
-}
-
 void CallRegistry::retire_finished_calls() {
   for (size_t count = finished_calls_.size(); count != 0; --count) {
     Call* const call = finished_calls_.front();

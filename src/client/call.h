@@ -80,7 +80,6 @@ class CallRegistry {
   void abort_all_calls(const Status& cause);
   void abort_table_calls(uint64_t table_creation_id, const Status& cause);
   void notify_group_change();
-  void abandon_running_callback();
   // Records why a connection failed although its node may be healthy. The calls that are in progress name
   // `cause` first if they fail for a lack of replies.
   void record_refusal(std::string cause);

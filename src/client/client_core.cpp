@@ -175,8 +175,6 @@ void ClientCore::merge_nodes(const Topology& topology) {
 
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }
 
-void ClientCore::abandon_running_callback() { state_->context.calls.abandon_running_callback(); }
-
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }
 
 std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,

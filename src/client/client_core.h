@@ -90,8 +90,6 @@ class ClientCore final : public PeerReader {
   CommitIndex get_commit_index(GroupId group) override;
   void merge_nodes(const Topology& topology) override;
   void cancel_call(CallId call) override;
-  // Lets a nested run of the event loop complete the other calls. The running callback must never return.
-  void abandon_running_callback();
 
   const ClientStatistics& get_statistics() const;
 

@@ -90,8 +90,7 @@ Table bind_to_current_name(const Table& table) {
 }
 
 Status wait_for_write_queue(const Client::State& client) {
-  const Duration timeout = client.thread->is_current_thread() ? Duration{} : client.options.timeout;
-  if (client.write_queue.wait_for_writes(0, timeout)) return {};
+  if (client.write_queue.wait_for_writes(0, client.options.timeout)) return {};
   return {ErrorCode::kTimeout, "timed out behind the client's queued writes"};
 }
 

@@ -47,6 +47,7 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
   engine->access = std::move(access);
   engine->lookup_recorder = LookupRecorder(options.slow_lookup_threshold);
   engine->loop = *std::move(loop);
+  engine->lateness_probe = std::make_unique<LatenessProbe>(*engine->loop);
   const absl::Status network_status = catch_thread_error([&] {
     engine->network =
         create_tcp_network(*engine->loop, engine->access->identity,

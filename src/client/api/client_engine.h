@@ -3,6 +3,7 @@
 
 #include "cache/shared_segment.h"
 #include "client/client_core.h"
+#include "client/phases/lateness_probe.h"
 #include "client/phases/lookup_recorder.h"
 #include "io/event_loop.h"
 #include "io/tcp_network.h"
@@ -31,6 +32,7 @@ struct ClientEngine {
   std::unique_ptr<Network> network;
   std::unique_ptr<cache::SharedSegment> cache_segment;  // Null without a cache.
   std::unique_ptr<ClientCore> core;
+  std::unique_ptr<LatenessProbe> lateness_probe;  // For the calls that are not on rows.
   LookupRecorder lookup_recorder;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <cstdio>
@@ -22,29 +21,6 @@ using Phase = Operation::State::Phase;
 // A larger lookup waits for all queued writes of its table, because comparing its ids would block the thread.
 constexpr size_t kMaxComparedIds = size_t{1} << 20U;
 
-thread_local ClientThread* running_client = nullptr;  // Null except on an I/O thread.
-
-thread_local bool has_begun_exit = false;
-std::atomic<pid_t> exiting_process = 0;  // Set by an exit inside a callback. A forked child inherits it.
-// Without queued writes, an exit waits for nothing, and so has no reason to skip callbacks.
-std::atomic<bool> has_queued_write = false;
-
-// How long an exit lets a callback of a stopping client run before that counts as blocked.
-constexpr Duration kExitCallbackTimeout = std::chrono::seconds(1);
-
-// exit() destroys the calling thread's thread_local objects before any static object.
-struct ExitHook {
-  ~ExitHook() { ClientThread::begin_exit(); }
-};
-
-// The first call on a thread takes the dynamic loader's lock, which a caller inside dlopen holds.
-void register_exit_hook() { thread_local const ExitHook exit_hook; }
-
-bool is_process_exiting() {
-  const pid_t process = exiting_process;
-  return process != 0 && process == getpid();
-}
-
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -60,14 +36,6 @@ bool has_outdated_binding(const CallParts& parts) {
 
 }  // namespace
 
-bool is_client_thread() { return running_client != nullptr; }
-
-bool is_exiting_thread() { return has_begun_exit; }
-
-void suspend_main_thread_at_exit() {
-  while (is_process_exiting() && gettid() == getpid()) pause();
-}
-
 void merge_status(Status& total, Status status) {
   if (total.ok() || status.code == ErrorCode::kOutcomeUnknown) total = std::move(status);
 }
@@ -76,7 +44,7 @@ Status make_forked_client_status() {
   return {ErrorCode::kInvalidArgument, "the client was connected before fork(); connect again"};
 }
 
-Operation fail_operation(Status status, const std::function<void(const Status&)>& on_complete) {
+Operation fail_operation(Status status, const CompletionCallback& on_complete) {
   if (on_complete) on_complete(status);
   auto operation = std::make_shared<Operation::State>();
   operation->result = std::move(status);
@@ -88,27 +56,27 @@ std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> 
   thread->engine_ = std::move(engine);
   thread->fork_count_ = get_fork_count();
   thread->thread_ = start_background_thread("batchstore-io", [thread] { thread->run_loop(); });
-  thread->thread_id_ = thread->thread_.get_id();
   return thread;
 }
 
 bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_count(); }
 
 void ClientThread::run_loop() {
-  running_client = this;
   engine_->loop->run();
   const std::scoped_lock lock(mutex_);
   engine_.reset();
-  running_client = nullptr;
-  loop_end_.notify_all();
+}
+
+Status ClientThread::prepare_submission(const OperationRequest& request) {
+  return is_in_this_process() ? callback_thread_->prepare_callback(request.on_complete)
+                              : make_forked_client_status();
 }
 
 Operation ClientThread::submit_operation(OperationRequest request) {
-  if (!is_in_this_process()) return fail_operation(make_forked_client_status(), request.on_complete);
+  if (Status status = prepare_submission(request); !status.ok())
+    return fail_operation(std::move(status), request.on_complete);
   auto operation = std::make_shared<Operation::State>();
   operation->thread = shared_from_this();
-  operation->is_submitted_at_exit = has_begun_exit;
-  if (request.is_queued_write) has_queued_write = true;
   const Duration now = engine_->loop->get_time();
   for (CallPart& part : request.parts) {
     uint64_t max_id = 0;
@@ -147,7 +115,6 @@ Status ClientThread::run_calls(Duration timeout, CallParts parts) {
 
 void ClientThread::schedule_operation(const OperationPointer& operation) {
   if (operation->phase == Phase::kCompleted) return;
-  if (exit_status_ && !operation->request.is_queued_write) return cancel_operation(operation);
   operations_.insert(operation);
   operation->late_time = engine_->loop->get_time() - operation->submission_time;
   const bool is_waiting = wait_for_queued_writes(operation);
@@ -227,11 +194,32 @@ void ClientThread::start_parts(const OperationPointer& operation) {
     part.generations = &operation->generations;
     part.timing = {&operation->phases, engine_->loop->get_time() - operation->submission_time,
                    operation->late_time};
-    part.call = part.start_call(*engine_->core, part, operation->deadline, [this, operation](Status status) {
+    StatusCallback on_complete = [this, operation](Status status) {
       merge_status(operation->status, std::move(status));
       if (--operation->pending_count == 0) finish_parts(operation);
-    });
+    };
+    if (!part.binding) on_complete = add_lateness_check(*operation, std::move(on_complete));
+    part.call = part.start_call(*engine_->core, part, operation->deadline, std::move(on_complete));
   }
+}
+
+StatusCallback ClientThread::add_lateness_check(const Operation::State& operation,
+                                                StatusCallback on_complete) {
+  LatenessProbe& probe = *engine_->lateness_probe;
+  probe.add_user();
+  const Duration initial_late_time = probe.get_late_time(engine_->loop->get_time());
+  return [this, &probe, &operation, initial_late_time,
+          on_complete = std::move(on_complete)](Status status) mutable {
+    const Duration now = engine_->loop->get_time();
+    const Duration late_time = operation.late_time + probe.get_late_time(now) - initial_late_time;
+    probe.remove_user();
+    if (now >= operation.deadline &&
+        (status.code == ErrorCode::kUnavailable || status.code == ErrorCode::kTimeout)) {
+      if (Status lateness = check_late_time(late_time, now - operation.submission_time); !lateness.ok())
+        status = std::move(lateness);
+    }
+    on_complete(std::move(status));
+  };
 }
 
 void ClientThread::finish_parts(const OperationPointer& operation) {
@@ -266,24 +254,18 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
     statistics_ = engine_->core->get_statistics();
     engine_->lookup_recorder.fill_statistics(statistics_);
   }
-  operation->status = std::move(status);
-  if (exit_status_) return end_operation_at_exit(*operation);
-  const bool is_abandoned = operation->request.on_complete && !operation->request.has_internal_callback &&
-                            !operation->is_submitted_at_exit && is_process_exiting();
-  completing_operations_.push_back(operation);
-  if (is_abandoned) {
-    abandoned_operations_.push_back(operation);
-  } else if (operation->request.on_complete) {
-    run_callback(*operation);
-  }
-  completing_operations_.pop_back();
+  OperationRequest& request = operation->request;
+  for (CallPart& part : request.parts) part.input_copy.reset();
+  if (is_internal_callback(request.on_complete)) std::exchange(request.on_complete, nullptr)(status);
   {
     const std::scoped_lock lock(operation->mutex);
-    operation->result = std::move(operation->status);
-    operation->is_abandoned = is_abandoned;
+    operation->result = status;
   }
   operation->completion.notify_all();
-  if (operation->request.is_queued_write) release_dependents(*operation);
+  if (request.on_result) std::exchange(request.on_result, nullptr)();
+  if (request.on_complete)
+    callback_thread_->post_callback(std::exchange(request.on_complete, nullptr), std::move(status));
+  if (request.is_queued_write) release_dependents(*operation);
 }
 
 void ClientThread::record_lookup(Operation::State& operation) {
@@ -291,33 +273,13 @@ void ClientThread::record_lookup(Operation::State& operation) {
   if (request.parts.empty() || !request.parts[0].binding || request.parts[0].is_write) return;
   const Duration now = engine_->loop->get_time();
   operation.phases.client_queue += now - operation.submission_time - sum_phases(operation.phases);
-  // During an exit, the caller's buffers may have been destroyed.
-  if (request.phases != nullptr && !exit_status_) *request.phases = operation.phases;
+  if (request.phases != nullptr) *request.phases = operation.phases;
   size_t id_count = 0;
   for (const CallPart& part : request.parts) id_count += part.ids.size();
   const std::shared_ptr<const TableSpec> table = request.parts[0].binding->get_spec();
   const std::optional<std::string> line = engine_->lookup_recorder.record_lookup(
       {operation.phases, table->name, request.parts.size(), id_count, request.is_background}, now);
   if (line) std::ignore = std::fputs(fmt::format("batchstore: {}\n", *line).c_str(), stderr);
-}
-
-void ClientThread::run_callback(Operation::State& operation) {
-  if (!operation.request.has_internal_callback) register_exit_hook();
-  std::unique_lock lock(mutex_);
-  ++running_callback_count_;
-  ++started_callback_count_;
-  lock.unlock();
-  std::exchange(operation.request.on_complete, nullptr)(operation.status);
-  lock.lock();
-  --running_callback_count_;
-  loop_end_.wait(lock, [this] { return !is_suspended_; });
-}
-
-void ClientThread::end_operation_at_exit(Operation::State& operation) {
-  operation.release_buffers(operation.status);
-  if (!operation.request.is_queued_write) return;
-  if (exit_status_) merge_status(*exit_status_, operation.status);
-  release_dependents(operation);
 }
 
 void ClientThread::release_dependents(const Operation::State& write) {
@@ -342,12 +304,10 @@ void ClientThread::cancel_operation(const OperationPointer& operation) {
 }
 
 void ClientThread::cancel_call(const std::shared_ptr<Operation::State>& operation) {
-  if (is_current_thread()) return cancel_operation(operation);
   {
     const std::scoped_lock lock(mutex_);
     if (!is_stopping_) engine_->loop->post([this, operation] { cancel_operation(operation); });
   }
-  if (running_client != nullptr) return running_client->wait_for_cancellation(operation);
   std::ignore = Operation(operation).wait();
 }
 
@@ -363,60 +323,8 @@ void ClientThread::stop() {
       engine_->loop->stop();
     });
   }
-  if (is_current_thread() || (has_begun_exit && suspend_if_blocked())) {
-    thread_.detach();
-  } else {
-    thread_.join();
-  }
-}
-
-bool ClientThread::suspend_if_blocked() {
-  std::unique_lock lock(mutex_);
-  while (!is_suspended_) {
-    const uint64_t started_count = started_callback_count_;
-    if (loop_end_.wait_for(lock, kExitCallbackTimeout, [this] { return engine_ == nullptr; })) break;
-    is_suspended_ = running_callback_count_ > 0 && started_callback_count_ == started_count;
-  }
-  return is_suspended_;
-}
-
-void ClientThread::begin_exit() {
-  if (running_client == nullptr || !running_client->is_in_this_process()) return;
-  has_begun_exit = true;
-  if (has_queued_write) exiting_process = getpid();
-  std::ignore = running_client->finish_queued_writes();
-}
-
-Status ClientThread::finish_queued_writes() {
-  // A second run could write to the buffers of static objects that have been destroyed since the first.
-  if (exit_status_) return *exit_status_;
-  Status& status = exit_status_.emplace();
-  engine_->core->abandon_running_callback();
-  for (const OperationPointer& operation : std::exchange(completing_operations_, {}))
-    end_operation_at_exit(*operation);
-  // Only queued writes own their buffers. Those of other calls may be destroyed thread_local objects.
-  for (const OperationPointer& operation : std::vector(operations_.begin(), operations_.end())) {
-    if (!operation->request.is_queued_write) cancel_operation(operation);
-  }
-  EventLoop& loop = *engine_->loop;
-  std::unique_ptr<Timer> timer;
-  timer = loop.create_timer([&] {
-    const Duration now = loop.get_time();
-    const auto is_awaited = [&](const QueuedWrite& write) {
-      return now < write.operation->deadline + std::chrono::seconds(1);
-    };
-    std::ranges::any_of(queued_writes_, is_awaited) ? timer->set_deadline(now + std::chrono::milliseconds(1))
-                                                    : loop.stop();
-  });
-  timer->set_deadline(Duration{});
-  loop.run();
-  for (const OperationPointer& operation : operations_)
-    operation->release_buffers(
-        {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted the call"});
-  if (!queued_writes_.empty())
-    merge_status(status,
-                 {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted a queued write"});
-  return status;
+  thread_.join();
+  callback_thread_->stop();
 }
 
 ClientStatistics ClientThread::get_statistics() const {

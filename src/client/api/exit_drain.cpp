@@ -1,5 +1,6 @@
 #include "client/api/exit_drain.h"
 
+#include <atomic>
 #include <cstdlib>
 
 #include "io/fork_guard.h"
@@ -9,6 +10,7 @@ namespace {
 
 constinit std::mutex exit_queues_mutex;                                   // Taken only under a ForkGuard.
 constinit std::vector<std::weak_ptr<WriteQueue>>* exit_queues = nullptr;  // Never destroyed.
+constinit std::atomic<bool> is_final_drain_started = false;
 
 std::vector<std::shared_ptr<WriteQueue>> list_drainable_queues() {
   const ForkGuard fork_guard;
@@ -21,17 +23,20 @@ std::vector<std::shared_ptr<WriteQueue>> list_drainable_queues() {
   return queues;
 }
 
-// Runs before the destructors of the application's earlier statics, which the callbacks may use.
+// Runs before the destructors of the application's earlier statics, which may end the process.
 void wait_for_all_queues() {
-  for (const auto& queue : list_drainable_queues()) std::ignore = queue->wait_at_exit();
+  for (const auto& queue : list_drainable_queues()) queue->wait_for_writes(0, kMaxTimeout);
 }
 
 // Runs after them, because one of them may receive the errors from flush.
 [[gnu::destructor]] void drain_all_queues() {
-  for (const auto& queue : list_drainable_queues()) queue->report_at_exit();
+  is_final_drain_started = true;
+  for (const auto& queue : list_drainable_queues()) queue->drain();
 }
 
 }  // namespace
+
+bool has_final_drain_started() { return is_final_drain_started; }
 
 void drain_at_exit(std::weak_ptr<WriteQueue> queue) {
   const ForkGuard fork_guard;

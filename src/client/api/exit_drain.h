@@ -7,5 +7,7 @@ namespace batchstore::client {
 
 // Thread-safe.
 void drain_at_exit(std::weak_ptr<WriteQueue> queue);
+// Returns whether it is too late for that, so that the caller has to drain a write that it has just queued.
+bool has_final_drain_started();
 
 }  // namespace batchstore::client

@@ -12,7 +12,10 @@ struct Client::State {
       : access(std::move(cluster_access)),
         options(client_options),
         thread(client::ClientThread::start(std::move(engine))) {}
-  ~State() { write_queue.stop_client(); }
+  ~State() {
+    write_queue.drain();
+    thread->stop();
+  }
 
   std::shared_ptr<const client::ClusterAccess> access;
   ClientOptions options;

@@ -16,37 +16,28 @@ Status validate_handles(const Client::State& client, std::span<const Request> re
   return {};
 }
 
-struct WriteCopy {
-  std::vector<int64_t> ids;
-  Buffer values;
-};
+Operation submit_table_writes(const Client::State& client, std::span<const TableWrite> writes,
+                              CallOptions& options, bool is_blocking) {
+  if (Status status = validate_handles(client, writes, options); !status.ok()) {
+    for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
+    return client::fail_operation(std::move(status), options.on_complete);
+  }
+  return client::submit_writes(client, writes, options, is_blocking);
+}
 
 Result<Operation> enqueue_copies(const Client::State& client, std::span<const TableWrite> writes,
                                  const CallOptions& options) {
   if (Status status = validate_handles(client, writes, options); !status.ok()) return status;
-  const auto copies = std::make_shared<std::vector<WriteCopy>>();
-  copies->reserve(writes.size());
   const Duration timeout = options.timeout.value_or(client.options.timeout);
   client::CallParts parts;
-  for (TableWrite& write : client::pin_incarnations(writes)) {
+  for (const TableWrite& write : client::pin_incarnations(writes)) {
     if (Status status = client::validate_write(write); !status.ok()) return status;
     if (Status status = client::check_id_range(write.table, write.ids, timeout); !status.ok()) return status;
     if (!write.versions.empty())
       return Status{ErrorCode::kInvalidArgument, "a queued write returns no versions"};
-    const WriteCopy& copy = copies->emplace_back(
-        WriteCopy{{write.ids.begin(), write.ids.end()}, {write.values.begin(), write.values.end()}});
-    write.ids = copy.ids;
-    write.values = copy.values;
-    parts.push_back(client::make_write_part(write));
+    parts.push_back(client::make_write_part(write, /*should_copy=*/true));
   }
-  return client.write_queue.enqueue_writes(
-      {.parts = std::move(parts),
-       .timeout = timeout,
-       .on_complete =
-           [copies, on_complete = options.on_complete](const Status& status) {
-             if (on_complete) on_complete(status);
-           },
-       .has_internal_callback = !options.on_complete});
+  return client.write_queue.enqueue_writes({std::move(parts), timeout, options.on_complete});
 }
 
 }  // namespace
@@ -64,11 +55,7 @@ Operation Client::get_many_async(std::span<const TableLookup> lookups, CallOptio
 }
 
 Operation Client::write_many_async(std::span<const TableWrite> writes, CallOptions options) const {
-  if (Status status = validate_handles(*state_, writes, options); !status.ok()) {
-    for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
-    return client::fail_operation(std::move(status), options.on_complete);
-  }
-  return client::submit_writes(*state_, writes, options);
+  return submit_table_writes(*state_, writes, options, /*is_blocking=*/false);
 }
 
 Status Client::get_many(std::span<const TableLookup> lookups, CallOptions options) const {
@@ -76,7 +63,7 @@ Status Client::get_many(std::span<const TableLookup> lookups, CallOptions option
 }
 
 Status Client::write_many(std::span<const TableWrite> writes, CallOptions options) const {
-  return write_many_async(writes, std::move(options)).wait();
+  return submit_table_writes(*state_, writes, options, /*is_blocking=*/true).wait();
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is that of the released library.

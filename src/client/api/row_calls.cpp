@@ -42,6 +42,15 @@ uint64_t get_incarnation(const TableWrite& write) {
   return write.incarnation ? *write.incarnation : write.table.get_incarnation();
 }
 
+// Makes `write` refer to a copy of its ids and values, and returns the copy.
+std::shared_ptr<const void> copy_input(TableWrite& write) {
+  const auto copy = std::make_shared<std::pair<std::vector<int64_t>, Buffer>>(
+      std::vector(write.ids.begin(), write.ids.end()), Buffer(write.values.begin(), write.values.end()));
+  write.ids = copy->first;
+  write.values = copy->second;
+  return copy;
+}
+
 }  // namespace
 
 Status check_same_client(const Client::State& client, const Table& table) {
@@ -99,8 +108,7 @@ Status validate_write(const TableWrite& write) {
 Status check_id_range(const Table& table, std::span<const int64_t> ids, Duration timeout) {
   const auto& [client, binding, incarnation] = table.get_state();
   const std::shared_ptr<const TableSpec> previous = binding->get_spec();
-  // Inside on_complete, the queue refuses the write anyway.
-  if (client->thread->is_current_thread() || !requires_larger_table(*previous, ids)) return {};
+  if (!requires_larger_table(*previous, ids)) return {};
   const Result<CatalogReply> reply = submit_command(*client, ListTables{}, timeout);
   if (!reply.ok()) return reply.get_status();
   if (Status status = binding->update_entry(reply->catalog.tables, previous); !status.ok()) return status;
@@ -113,7 +121,8 @@ absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> 
   return pinned_writes;
 }
 
-CallPart make_write_part(const TableWrite& write) {
+CallPart make_write_part(TableWrite write, bool should_copy) {
+  std::shared_ptr<const void> input_copy = should_copy ? copy_input(write) : nullptr;
   const Table::State& table = write.table.get_state();
   std::optional<RowUpdate> update;
   if (const std::shared_ptr<const TableSpec> spec = table.binding->get_spec(); spec->parent_id != 0) {
@@ -133,7 +142,11 @@ CallPart make_write_part(const TableWrite& write) {
             return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete),
                                    incarnation);
           },
-          get_written_table(*table.binding)->id, write.ids, table.binding, true};
+          get_written_table(*table.binding)->id,
+          write.ids,
+          table.binding,
+          true,
+          std::move(input_copy)};
 }
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {
@@ -144,32 +157,43 @@ Operation submit_parts(const Client::State& client, CallParts parts, CallOptions
                                           .phases = options.phases});
 }
 
-Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
-                        CallOptions& options) {
+Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes, CallOptions& options,
+                        bool is_blocking) {
   for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
+  // An exit destroys static buffers while the I/O thread may still send them. A blocked caller cannot exit,
+  // but a callback can.
+  const bool should_copy =
+      !is_internal_callback(options.on_complete) && (!is_blocking || CallbackThread::has_any_started());
   CallParts parts;
   for (const TableWrite& write : pin_incarnations(writes)) {
     if (Status status = validate_write(write); !status.ok())
       return fail_operation(std::move(status), options.on_complete);
-    parts.push_back(make_write_part(write));
+    try {
+      parts.push_back(make_write_part(write, should_copy));
+    } catch (const std::bad_alloc&) {
+      return fail_operation(
+          {ErrorCode::kUnavailable, "the process is out of memory; pass fewer ids per call"},
+          options.on_complete);
+    }
   }
   return submit_parts(client, std::move(parts), options);
 }
 
-Operation submit_compare_and_set(const TableWrite& write, uint64_t expected_version, CallOptions& options) {
+Operation submit_compare_and_set(TableWrite write, uint64_t expected_version, CallOptions& options) {
   const Table::State& table = write.table.get_state();
   std::ranges::fill(write.versions, 0);
   if (Status status = check_writable(*table.binding); !status.ok())
     return fail_operation(std::move(status), options.on_complete);
-  const auto id = std::make_shared<const int64_t>(write.ids.front());
-  auto start_call = [id, expected_version, row = write.values, versions = write.versions,
+  std::shared_ptr<const void> input_copy = copy_input(write);
+  auto start_call = [expected_version, row = write.values, versions = write.versions,
                      incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part,
                                                            Duration deadline, StatusCallback on_complete) {
     return core.write_rows(*part.spec, WriteKind::kCompareAndSet, part.ids, row, expected_version, versions,
                            deadline, std::move(on_complete), incarnation);
   };
   CallParts parts;
-  parts.push_back({std::move(start_call), table.binding->get_spec()->id, {id.get(), 1}, table.binding, true});
+  parts.push_back({std::move(start_call), table.binding->get_spec()->id, write.ids, table.binding, true,
+                   std::move(input_copy)});
   return submit_parts(*table.client, std::move(parts), options);
 }
 

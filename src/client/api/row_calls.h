@@ -18,13 +18,13 @@ Status check_id_range(const Table& table, std::span<const int64_t> ids, Duration
 // Returns `writes`, each with an incarnation. A call does this first, since validation reads every element.
 absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> writes);
 // Requires a valid `write`.
-CallPart make_write_part(const TableWrite& write);
+CallPart make_write_part(TableWrite write, bool should_copy);
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options);
-// Validates and starts `writes`.
-Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
-                        CallOptions& options);
-// `write` has one id, which is not used after the return.
-Operation submit_compare_and_set(const TableWrite& write, uint64_t expected_version, CallOptions& options);
+// Validates and starts `writes`. `is_blocking` states that the caller waits for the result at once.
+Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes, CallOptions& options,
+                        bool is_blocking);
+// `write` has one id. Copies it and the row.
+Operation submit_compare_and_set(TableWrite write, uint64_t expected_version, CallOptions& options);
 
 }  // namespace batchstore::client

@@ -4,9 +4,9 @@ namespace batchstore {
 namespace {
 
 Operation submit_write(const Table& table, WriteType type, std::span<const int64_t> ids, Bytes values,
-                       CallOptions& options) {
+                       CallOptions& options, bool is_blocking) {
   const TableWrite write{table, type, ids, values, options.versions};
-  return client::submit_writes(*table.get_state().client, {&write, 1}, options);
+  return client::submit_writes(*table.get_state().client, {&write, 1}, options, is_blocking);
 }
 
 }  // namespace
@@ -24,18 +24,19 @@ Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> ro
 
 Operation Table::put_async(std::span<const int64_t> ids, std::span<const std::byte> rows,
                            CallOptions options) const {
-  return submit_write(*this, WriteType::kPut, ids, rows, options);
+  return submit_write(*this, WriteType::kPut, ids, rows, options, /*is_blocking=*/false);
 }
 
 Operation Table::add_async(std::span<const int64_t> ids, std::span<const std::byte> deltas,
                            CallOptions options) const {
-  return submit_write(*this, WriteType::kAdd, ids, deltas, options);
+  return submit_write(*this, WriteType::kAdd, ids, deltas, options, /*is_blocking=*/false);
 }
 
 Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                                        CallOptions options) const {
-  const TableWrite write{.table = *this, .ids = {&id, 1}, .values = row, .versions = options.versions};
-  return client::submit_compare_and_set(write, expected_version, options);
+  return client::submit_compare_and_set(
+      {.table = *this, .ids = {&id, 1}, .values = row, .versions = options.versions}, expected_version,
+      options);
 }
 
 Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallOptions options) const {
@@ -43,12 +44,12 @@ Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallO
 }
 
 Status Table::put(std::span<const int64_t> ids, std::span<const std::byte> rows, CallOptions options) const {
-  return put_async(ids, rows, std::move(options)).wait();
+  return submit_write(*this, WriteType::kPut, ids, rows, options, /*is_blocking=*/true).wait();
 }
 
 Status Table::add(std::span<const int64_t> ids, std::span<const std::byte> deltas,
                   CallOptions options) const {
-  return add_async(ids, deltas, std::move(options)).wait();
+  return submit_write(*this, WriteType::kAdd, ids, deltas, options, /*is_blocking=*/true).wait();
 }
 
 Status Table::compare_and_set(int64_t id, uint64_t expected_version, std::span<const std::byte> row,

@@ -1,5 +1,7 @@
 #include "client/phases/lateness_probe.h"
 
+#include <fmt/core.h>
+
 namespace batchstore::client {
 
 LatenessProbe::LatenessProbe(Runtime& runtime)
@@ -18,6 +20,13 @@ void LatenessProbe::restart_period() {
   late_time_ = get_late_time(now);
   deadline_ = user_count_ == 0 ? Duration::max() : now + kPeriod;
   user_count_ == 0 ? timer_->cancel() : timer_->set_deadline(deadline_);
+}
+
+Status check_late_time(Duration late_time, Duration call_time) {
+  if (2 * late_time <= call_time) return {};
+  return {ErrorCode::kTimeout, fmt::format("the client's I/O thread was late for {} ms, because it lacked "
+                                           "CPU time or was busy with other work",
+                                           late_time / std::chrono::milliseconds(1))};
 }
 
 }  // namespace batchstore::client

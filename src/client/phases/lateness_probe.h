@@ -2,6 +2,7 @@
 // See journal/lookup-phases.md.
 #pragma once
 
+#include "batchstore/error.h"
 #include "io/runtime.h"
 
 namespace batchstore::client {
@@ -28,5 +29,9 @@ class LatenessProbe {
   Duration deadline_ = Duration::max();
   Duration late_time_{};  // Before deadline_.
 };
+
+// Returns the error of a call that timed out after `call_time`, or OK unless `late_time` is most of that.
+// Such a client has not read its input, so it knows nothing current about the cluster.
+Status check_late_time(Duration late_time, Duration call_time);
 
 }  // namespace batchstore::client

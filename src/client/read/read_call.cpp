@@ -88,13 +88,8 @@ void ReadCall::remove_parts() {
 }
 
 Status ReadCall::describe_delay() const {
-  // Such a client has not read its input, so it knows nothing current about the groups.
-  if (const Duration late_time = phase_timer_.get_late_time();
-      2 * late_time > sum_phases(phase_timer_.get_phases())) {
-    return {ErrorCode::kTimeout, fmt::format("the client's I/O thread was late for {} ms, because it lacked "
-                                             "CPU time or was busy with other work",
-                                             late_time / std::chrono::milliseconds(1))};
-  }
+  const Duration call_time = sum_phases(phase_timer_.get_phases());
+  if (Status status = check_late_time(phase_timer_.get_late_time(), call_time); !status.ok()) return status;
   Status status{ErrorCode::kTimeout, ""};
   const auto describe_part = [&](const ReadPart& part) {
     if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size())

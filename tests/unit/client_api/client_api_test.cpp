@@ -7,9 +7,11 @@
 #include <fstream>
 #include <future>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "batchstore/client.h"
+#include "client/api/callback_thread.h"
 
 namespace batchstore {
 namespace {
@@ -223,15 +225,16 @@ TEST_F(ClientApi, TimeoutAndCancellationReleaseTheBuffer) {
   std::iota(ids.begin(), ids.end(), 0);
   Rows rows(ids.size());
   EXPECT_THAT(table.get(ids, get_bytes(rows), {.timeout = 1ms}), is_error(ErrorCode::kTimeout, "timed out"));
-  std::atomic<int> callback_count = 0;
+  const auto callback_status = std::make_shared<std::promise<Status>>();  // A second call would throw.
   const Operation operation =
-      table.get_async(ids, get_bytes(rows), {.on_complete = [&](const Status&) { ++callback_count; }});
+      table.get_async(ids, get_bytes(rows),
+                      {.on_complete = [=](const Status& status) { callback_status->set_value(status); }});
   operation.cancel();
   std::ranges::fill(rows, 1);
   EXPECT_THAT(operation.wait(), is_error(ErrorCode::kCancelled, "cancelled"));
   EXPECT_EQ(read_rows(table, {1, 2, 3}), Rows(3));
   EXPECT_EQ(rows, Rows(ids.size(), 1));
-  EXPECT_EQ(callback_count, 1);
+  EXPECT_THAT(callback_status->get_future().get(), is_error(ErrorCode::kCancelled, "cancelled"));
 }
 
 TEST_F(ClientApi, DestroyingTheLastHandleCancelsCalls) {
@@ -245,20 +248,64 @@ TEST_F(ClientApi, DestroyingTheLastHandleCancelsCalls) {
   operation.cancel();
 }
 
-TEST_F(ClientApi, CallbackGetsAnErrorFromABlockingCallAndMayDestroyTheClient) {
+TEST_F(ClientApi, CallbackMayBlockAndDestroyTheClient) {
   create_table();
   auto table = std::make_shared<Table>(*Client::connect(get_cluster_file())->open_table(get_test_name()));
-  const Ids ids = {1};
-  Rows rows(1);
   std::promise<void> submission;
+  const auto later_callback = std::make_shared<std::promise<void>>();
   const auto on_complete = [&](const Status&) {
     submission.get_future().wait();
-    EXPECT_THAT(table->get(ids, get_bytes(rows)), is_error(ErrorCode::kInvalidArgument, "on_complete"));
+    EXPECT_THAT(table->put(Ids{1}, get_bytes(Rows{5})), is_ok());
+    table->put_async({}, {},
+                     {.on_complete = [later_callback](const Status&) { later_callback->set_value(); }});
     table.reset();
   };
-  const Operation operation = table->get_async(ids, get_bytes(rows), {.on_complete = on_complete});
+  EXPECT_THAT(table->put({}, {}, {.on_complete = on_complete}), is_ok());
   submission.set_value();
-  EXPECT_THAT(operation.wait(), is_ok());
+  later_callback->get_future().wait();
+  EXPECT_EQ(read_rows(*client_.open_table(get_test_name()), {1}), Rows{5});
+}
+
+TEST_F(ClientApi, DestroyingTheLastHandleWaitsForCallbacksWhichRunInOrder) {
+  std::vector<int> indexes;
+  {
+    const Client client = *Client::connect(get_cluster_file());
+    for (const int index : {0, 1, 2}) {
+      const auto record_index = [&indexes, index](const Status&) {
+        std::this_thread::sleep_for(20ms);
+        indexes.push_back(index);
+      };
+      client.get_many_async({}, {.on_complete = record_index});
+    }
+  }
+  EXPECT_THAT(indexes, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(ClientApi, OnlyACallbackOfTheApplicationStartsAThread) {
+  const auto list_threads = [] {
+    std::set<std::filesystem::path> threads;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task")) threads.insert(entry);
+    return threads;
+  };
+  const std::set<std::filesystem::path> initial_threads = list_threads();
+  const auto count_new_threads = [&](const std::function<void(const Status&)>& on_complete) {
+    EXPECT_THAT(client_.get_many({}, {.on_complete = on_complete}), is_ok());
+    return std::ranges::count_if(list_threads(),
+                                 [&](const auto& path) { return !initial_threads.contains(path); });
+  };
+  EXPECT_EQ(count_new_threads(nullptr), 0);
+  EXPECT_EQ(count_new_threads(client::InternalCallback{[](const Status&) {}}), 0);
+  EXPECT_EQ(count_new_threads([](const Status&) {}), 1);
+  EXPECT_EQ(count_new_threads([](const Status&) {}), 1);
+}
+
+TEST_F(ClientApi, OpenTableOfALateClientDoesNotBlameTheCluster) {
+  create_table();
+  const Client client = *Client::connect(get_cluster_file(), {.timeout = 100ms});
+  const auto stall_thread = [](const Status&) { std::this_thread::sleep_for(2s); };
+  client.get_many_async({}, {.on_complete = client::InternalCallback{stall_thread}});
+  EXPECT_THAT(client.open_table(get_test_name()).get_status(),
+              is_error(ErrorCode::kTimeout, "the client's I/O thread was late"));
 }
 
 TEST_F(ClientApi, ForkedChildGetsAnErrorInsteadOfHanging) {

@@ -1,20 +1,26 @@
 // Queued writes in programs that run to their exit. Only the forked children use a client or OpenSSL.
 #include <dlfcn.h>
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <openssl/sha.h>
 
 #include <barrier>
-#include <csignal>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "batchstore/client.h"
+#include "client/api/callback_thread.h"
 #include "pausing_page.h"
 
 namespace {
 std::function<void()> static_initializer;
+std::function<void()>* last_destructor = nullptr;
+
+// The priority makes it run after the library's destructor function.
+[[gnu::destructor(101)]] void run_last_destructor() {
+  if (last_destructor != nullptr) (*last_destructor)();
+}
 }  // namespace
 
 // Called by INITIALIZER_MODULE.
@@ -36,11 +42,39 @@ Result<Operation> enqueue_add(const Client& client, const Table& table, CallOpti
 
 [[noreturn]] void exit_process(int status) { std::exit(status); }  // NOLINT(concurrency-mt-unsafe)
 
-// Calls exit(3) inside a callback of the client of `table`. Never returns.
-void exit_in_callback(const Table& table) {
-  std::array<float, 2> rows{};
-  std::ignore = table.get(kIds, std::as_writable_bytes(std::span(rows)),
-                          {.on_complete = [](const Status&) { exit_process(3); }});
+// Calls exit(3) inside a callback of the client of `table`.
+[[noreturn]] void exit_in_callback(const Table& table) {
+  table.put_async({}, {}, {.on_complete = [](const Status&) { exit_process(3); }});
+  while (true) pause();
+}
+
+// Blocks the I/O thread of the client of `table` until the result is set or destroyed.
+std::promise<void> pause_io_thread(const Table& table) {
+  std::promise<void> resumption;
+  const auto pause_start = std::make_shared<std::promise<void>>();
+  const auto block_thread = [pause_start, resumed = resumption.get_future().share()](const Status&) {
+    pause_start->set_value();
+    resumed.wait();
+  };
+  table.put_async({}, {}, {.on_complete = client::InternalCallback{block_thread}});
+  pause_start->get_future().wait();
+  return resumption;
+}
+
+// Resumes a paused I/O thread in an exit handler, which follows the destructors of thread_local objects.
+void resume_at_exit(std::promise<void> resumption) {
+  static const std::promise<void> destroyed_at_exit = std::move(resumption);
+}
+
+// Returns once a callback of the client of `table` has started that never returns.
+void block_callback_thread(const Table& table) {
+  static std::promise<void> callback_start;
+  const auto block_thread = [](const Status&) {
+    callback_start.set_value();
+    while (true) pause();
+  };
+  table.put_async({}, {}, {.on_complete = block_thread});
+  callback_start.get_future().wait();
 }
 
 class ClientExit : public testing::Test {
@@ -77,6 +111,7 @@ class ClientExit : public testing::Test {
     const Client client = connect_client();
     const Table table =
         *client.create_table(name, {.row_count = 2, .dimension = 1, .unwritten_rows = unwritten_rows});
+    const std::promise<void> resumption = pause_io_thread(table);
     std::ignore = enqueue_add(
         client, table, {.on_complete = [table, released = release.get_future().share()](const Status&) {
           released.wait();
@@ -109,15 +144,13 @@ TEST_F(ClientExit, InsideACallbackWaitsForTheQueuedWrites) {
     const Client client = connect_client();
     const Table table =
         *client.create_table(name, {.row_count = 2, .dimension = 1, .unwritten_rows = unwritten_rows});
-    std::promise<void> submission;
-    const auto exit_after_submission = [&](const Status&) {
-      submission.get_future().wait();
+    const auto enqueue_and_exit = [&](const Status&) {
+      std::promise<void> resumption = pause_io_thread(table);
+      for (int index = 0; index < 3; ++index) std::ignore = enqueue_add(client, table);
+      resume_at_exit(std::move(resumption));
       exit_process(0);
     };
-    std::ignore = enqueue_add(client, table, {.on_complete = exit_after_submission});
-    std::ignore = enqueue_add(client, table);
-    std::ignore = enqueue_add(client, table);
-    submission.set_value();
+    table.put_async({}, {}, {.on_complete = enqueue_and_exit});
     std::this_thread::sleep_for(1h);
   };
   EXPECT_EXIT(run_program("callback", UnwrittenRows::kZeros), ExitedWithCode(0), "");
@@ -125,148 +158,116 @@ TEST_F(ClientExit, InsideACallbackWaitsForTheQueuedWrites) {
   EXPECT_EXIT(run_program("callback_error", UnwrittenRows::kError), ExitedWithCode(1), "was never written");
 }
 
-TEST_F(ClientExit, InsideACallbackResumesNoOtherCodeOfTheApplication) {
+TEST_F(ClientExit, InsideACallbackRunsNoFurtherCallbackOfItsClient) {
   const auto run_program = [] {
+    alarm(100);
     const Client client = connect_client();
     const Table table = *client.create_table("frozen", {2, 1});
-    std::promise<void> submission;
-    const auto exit_after_submission = [&](const Status&) {
-      submission.get_future().wait();
-      exit_process(3);
-    };
-    const Operation first = *enqueue_add(client, table, {.on_complete = exit_after_submission});
+    std::promise<void> resumption = pause_io_thread(table);
+    std::ignore = enqueue_add(client, table, {.on_complete = [](const Status&) { exit_process(3); }});
     std::ignore = enqueue_add(client, table, {.on_complete = [](const Status&) { std::_Exit(4); }});
-    submission.set_value();
-    std::ignore = first.wait();
-    std::_Exit(5);
+    resumption.set_value();
+    std::this_thread::sleep_for(1h);
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
   EXPECT_EXIT(exit_process(read_add_count("frozen")), ExitedWithCode(2), "");
 }
 
-TEST_F(ClientExit, InsideACallbackSendsNoDestroyedThreadLocalBuffer) {
-  static std::array<float, 2> values = kOnes;
-  struct BufferOwner {
-    ~BufferOwner() { values.fill(9); }
+TEST_F(ClientExit, InsideACallbackSendsNoDestroyedBuffer) {
+  struct PoisonedBuffer {
+    ~PoisonedBuffer() { values->fill(9); }
+    std::array<float, 2>* values = new std::array(kOnes);
   };
   const auto run_program = [] {
     alarm(100);
     const Client client = connect_client();
-    const Table table = *client.create_table("thread_local", {2, 1});
-    const Table queued_table = *client.create_table("thread_local_queue", {2, 1});
-    std::ignore = table.put(kIds, std::as_bytes(std::span(values)));
-    std::promise<void> submission;
-    const auto put_and_exit = [&](const Status&) {
-      thread_local const BufferOwner buffer_owner;
-      submission.get_future().wait();
-      table.put_async(kIds, std::as_bytes(std::span(values)));
+    const Table table = *client.create_table("destroyed_buffer", {2, 1});
+    static std::vector<Operation> writes;
+    std::ignore = std::atexit([] {
+      for (const Operation& write : writes) std::ignore = write.wait();
+    });
+    const auto write_and_exit = [&](const Status&) {
+      resume_at_exit(pause_io_thread(table));
+      thread_local const PoisonedBuffer thread_buffer;
+      static const PoisonedBuffer static_buffer;
+      writes.push_back(table.add_async(kIds, std::as_bytes(std::span(*thread_buffer.values))));
+      const TableWrite write{table, WriteType::kAdd, kIds, std::as_bytes(std::span(*static_buffer.values))};
+      writes.push_back(client.write_many_async({&write, 1}));
       exit_process(3);
     };
-    table.put_async({}, {}, {.on_complete = put_and_exit});
-    for (int index = 0; index < 2; ++index) std::ignore = enqueue_add(client, queued_table);
-    submission.set_value();
+    table.put_async({}, {}, {.on_complete = write_and_exit});
     std::this_thread::sleep_for(1h);
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
-  EXPECT_EXIT(exit_process(read_add_count("thread_local")), ExitedWithCode(1), "");
-  EXPECT_EXIT(exit_process(read_add_count("thread_local_queue")), ExitedWithCode(2), "");
+  EXPECT_EXIT(exit_process(read_add_count("destroyed_buffer")), ExitedWithCode(2), "");
 }
 
-TEST_F(ClientExit, InsideACallbackFinishesTheWritesOfAnotherClient) {
+// The I/O thread is paused, so only the caller's copy can access the page.
+TEST_F(ClientExit, ABlockingWriteCopiesItsValuesIfACallbackCouldExit) {
   const auto run_program = [] {
     alarm(100);
-    static const Client writer = connect_client();
+    const Table table = *connect_client().create_table("blocking_copy", {2, 1});
+    table.put_async({}, {}, {.on_complete = [](const Status&) {}});
+    const PausingPage page(std::as_bytes(std::span(kOnes)));
+    const std::jthread resumer([resumption = pause_io_thread(table)] {
+      PausingPage::wait_for_access();
+      PausingPage::resume_access();
+    });
+    return table.put(kIds, {static_cast<const std::byte*>(PausingPage::get_address()), sizeof(kOnes)}).ok();
+  };
+  EXPECT_EXIT(exit_process(run_program() ? read_add_count("blocking_copy") : -1), ExitedWithCode(1), "");
+}
+
+TEST_F(ClientExit, InsideACallbackFinishesTheWritesOfAClientWithABlockedCallback) {
+  const auto run_program = [] {
+    alarm(100);
+    const Client writer = connect_client();
     const Table table = *writer.create_table("second_client", {2, 1});
-    const Table read_table = *connect_client().open_table("second_client");
-    std::promise<void> submission;
-    const auto exit_after_submission = [&](const Status&) {
-      submission.get_future().wait();
-      exit_process(3);
-    };
-    std::array<float, 2> rows{};
-    const Operation lookup = read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)),
-                                                  {.on_complete = exit_after_submission});
-    // The cancellation returns only after the exit has begun.
-    std::promise<void> second_submission;
-    const auto cancel_lookup = [&](const Status&) {
-      second_submission.get_future().wait();
-      submission.set_value();
-      lookup.cancel();
-    };
-    std::ignore = enqueue_add(writer, table, {.on_complete = cancel_lookup});
-    std::ignore = enqueue_add(writer, table, {.on_complete = [](const Status&) { std::_Exit(4); }});
-    second_submission.set_value();
-    std::ignore = writer.flush();
-    std::_Exit(5);
+    const Table other_table = *connect_client().open_table("second_client");
+    block_callback_thread(table);
+    std::promise<void> resumption = pause_io_thread(table);
+    for (int index = 0; index < 2; ++index)
+      std::ignore = enqueue_add(writer, table, {.on_complete = [](const Status&) { std::_Exit(4); }});
+    resume_at_exit(std::move(resumption));
+    exit_in_callback(other_table);
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
   EXPECT_EXIT(exit_process(read_add_count("second_client")), ExitedWithCode(2), "");
 }
 
-TEST_F(ClientExit, InsideACallbackReportsTheWritesOfABlockedClient) {
+TEST_F(ClientExit, ABlockedCallbackDelaysNoCallAndNoExit) {
   const auto run_program = [] {
     alarm(100);
-    static const Client writer = connect_client();
-    const Table table = *writer.create_table("blocked_client", {2, 1});
-    const Table read_table = *connect_client().open_table("blocked_client");
-    std::promise<void> callback_start;
-    const auto block_thread = [&](const Status&) {
-      callback_start.set_value();
-      std::this_thread::sleep_for(1h);
-    };
-    std::ignore = enqueue_add(writer, table, {.timeout = 100ms, .on_complete = block_thread});
-    callback_start.get_future().wait();
-    std::array<float, 2> rows{};
-    std::ignore = read_table.get(kIds, std::as_writable_bytes(std::span(rows)),
-                                 {.on_complete = [](const Status&) { exit_process(0); }});
-  };
-  EXPECT_EXIT(run_program(), ExitedWithCode(1), "a blocked on_complete");
-}
-
-TEST_F(ClientExit, InsideACallbackCancelsTheCallsOfAStaticClientBeforeItsBuffersAreDestroyed) {
-  const auto run_program = [] {
-    alarm(100);
-    static std::optional<Operation> put;
-    // Runs after the destructor of `uploader`, like that of an earlier static buffer.
-    std::ignore = std::atexit([] {
-      if (!put->wait_for(0s) && put->wait_for(1s)) std::_Exit(4);
-    });
-    static const Table uploader = *connect_client().create_table("static_buffers", {2, 1});
     const Client client = connect_client();
-    const Table table = *client.open_table("static_buffers");
-    std::ignore = enqueue_add(client, table)->wait();
-    std::promise<void> callback_start;
-    const auto delay_thread = [&](const Status&) {
-      callback_start.set_value();
-      std::this_thread::sleep_for(200ms);
-    };
-    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)), {.on_complete = delay_thread});
-    callback_start.get_future().wait();
-    put = uploader.put_async(kIds, std::as_bytes(std::span(kOnes)));
-    exit_in_callback(table);
+    const Table table = *client.create_table("blocked_client", {2, 1});
+    block_callback_thread(table);
+    const CallOptions options{.on_complete = [](const Status&) { std::_Exit(4); }};
+    if (!table.add(kIds, std::as_bytes(std::span(kOnes)), options).ok()) std::_Exit(5);
+    table.put_async({}, {}, options).cancel();
+    for (int index = 0; index < 10; ++index) std::ignore = enqueue_add(client, table, options);
+    if (!client.flush().ok()) std::_Exit(6);
+    std::ignore = enqueue_add(client, table, options);
+    exit_process(0);
   };
-  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(run_program(), ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_process(read_add_count("blocked_client")), ExitedWithCode(12), "");
 }
 
-TEST_F(ClientExit, InsideACallbackKeepsABlockedClientFromResumingAfterItsDestruction) {
+TEST_F(ClientExit, InsideACallbackEndsTheCallsOfAStaticClientBeforeItsBuffersAreDestroyed) {
   const auto run_program = [] {
     alarm(100);
-    static std::promise<void> release;
+    static std::optional<Operation> lookup;
+    static std::array<float, 2> rows{};
+    // Runs after the destructor of `table`, like that of an earlier static buffer.
     std::ignore = std::atexit([] {
-      release.set_value();
-      std::this_thread::sleep_for(300ms);
+      if (!lookup->wait_for(0s)) std::_Exit(4);
     });
-    static const Table uploader = *connect_client().create_table("resumed_client", {2, 1});
-    std::promise<void> callback_start;
-    const auto block_thread = [&](const Status&) {
-      callback_start.set_value();
-      release.get_future().wait();
-    };
-    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)), {.on_complete = block_thread});
-    callback_start.get_future().wait();
-    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)),
-                       {.on_complete = [](const Status&) { std::_Exit(4); }});
-    exit_in_callback(*connect_client().open_table("resumed_client"));
+    static const Table table = *connect_client().create_table("static_buffers", {2, 1});
+    const Table other_table = *connect_client().open_table("static_buffers");
+    block_callback_thread(table);
+    resume_at_exit(pause_io_thread(table));
+    lookup = table.get_async(kIds, std::as_writable_bytes(std::span(rows)));
+    exit_in_callback(other_table);
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
 }
@@ -286,36 +287,6 @@ TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatQueuesWrit
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
 }
 
-TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInAFlushOfWritesWithoutCallbacks) {
-  const auto run_program = [] {
-    alarm(100);
-    std::ignore = std::atexit([] { std::this_thread::sleep_for(300ms); });
-    const Client writer = connect_client();
-    const Table table = *writer.create_table("main_flush", {2, 1});
-    const Table read_table = *connect_client().open_table("main_flush");
-    std::promise<void> submission;
-    const auto exit_after_submission = [&](const Status&) {
-      submission.get_future().wait();
-      exit_process(3);
-    };
-    std::array<float, 2> rows{};
-    const Operation lookup = read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)),
-                                                  {.on_complete = exit_after_submission});
-    std::promise<void> callback_start;
-    const auto cancel_lookup = [&](const Status&) {
-      callback_start.set_value();
-      lookup.cancel();  // Returns only after the exit has begun.
-    };
-    table.put_async({}, {}, {.on_complete = cancel_lookup});
-    callback_start.get_future().wait();
-    std::ignore = enqueue_add(writer, table);
-    submission.set_value();
-    std::ignore = writer.flush();
-    std::_Exit(5);
-  };
-  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
-}
-
 // Returns once a callback has called exit(3), and the exit is running its handlers. Those take 300 ms.
 void begin_exit_in_callback(const Table& table) {
   static std::atomic<bool> is_exiting = false;
@@ -327,57 +298,37 @@ void begin_exit_in_callback(const Table& table) {
   while (!is_exiting) std::this_thread::sleep_for(1ms);
 }
 
-// The main thread would otherwise queue the memory of destroyed static objects, or return from main.
-TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInItsNextCallOnQueuedWrites) {
-  const auto run_program = [](const std::string& name, bool enqueues) {
-    alarm(100);
-    const Client writer = connect_client();
-    const Table table = *writer.create_table(name, {2, 1});
-    const Operation write = *enqueue_add(writer, table);
-    const Table other_table = *connect_client().open_table(name);
-    begin_exit_in_callback(other_table);
-    enqueues ? static_cast<void>(enqueue_add(writer, table)) : static_cast<void>(write.wait());
-    _exit(0);
-  };
-  EXPECT_EXIT(run_program("main_enqueue", true), ExitedWithCode(3), "");
-  EXPECT_EXIT(run_program("main_wait", false), ExitedWithCode(3), "");
-}
-
-TEST_F(ClientExit, InsideACallbackLetsTheMainThreadFlushAnEmptyQueue) {
+TEST_F(ClientExit, InsideACallbackLetsTheMainThreadQueueAndFlushWrites) {
   const auto run_program = [] {
     alarm(100);
     static std::atomic<bool> has_flushed = false;
     std::ignore = std::atexit([] {
       while (!has_flushed) std::this_thread::sleep_for(1ms);
     });
-    const Client writer = connect_client();
-    const Table table = *writer.create_table("empty_flush", {2, 1});
-    std::ignore = enqueue_add(writer, table);
-    std::ignore = writer.flush();
-    const Table other_table = *connect_client().open_table("empty_flush");
-    begin_exit_in_callback(other_table);
-    has_flushed = writer.flush().ok();
+    const Client client = connect_client();
+    const Table table = *client.create_table("main_flush", {2, 1});
+    std::ignore = enqueue_add(client, table);
+    begin_exit_in_callback(table);
+    has_flushed = enqueue_add(client, table).ok() && client.flush().ok();
     pause();
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("main_flush")), ExitedWithCode(2), "");
 }
 
-TEST_F(ClientExit, InsideACallbackLetsAStaticClientRunManyShortCallbacks) {
+TEST_F(ClientExit, AWriteThatIsQueuedAfterTheFinalDrainIsNotLost) {
   const auto run_program = [] {
-    constexpr int kCallCount = 1500;
     alarm(100);
-    static std::atomic<int> callback_count = 0;
-    std::ignore = std::atexit([] { _exit(callback_count == kCallCount ? 3 : 4); });
-    static const Table table = *connect_client().create_table("short_callbacks", {2, 1});
-    const Table other_table = *connect_client().open_table("short_callbacks");
-    const auto count_callback = [](const Status&) {
-      std::this_thread::sleep_for(1ms);
-      ++callback_count;
-    };
-    for (int index = 0; index < kCallCount; ++index) table.put_async({}, {}, {.on_complete = count_callback});
-    exit_in_callback(other_table);
+    const Client client = connect_client();
+    const Table table = *client.create_table("late_write", {2, 1});
+    std::ignore = enqueue_add(client, table);
+    last_destructor = new std::function<void()>([client, table] {
+      if (!enqueue_add(client, table)->wait_for(0s)) std::_Exit(4);
+    });
+    exit_process(0);
   };
-  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(run_program(), ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_process(read_add_count("late_write")), ExitedWithCode(2), "");
 }
 
 TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanUseAClient) {
@@ -390,20 +341,19 @@ TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanUseAClient) {
   EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(1), "");
 }
 
-// Expected to fail: before its first callback, the I/O thread needs the loader's lock.
 TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanAwaitACallback) {
   static_initializer = [] {
+    alarm(100);
     const Client client = connect_client();
     const Table table = *client.create_table("initializer_callback", {2, 1});
-    alarm(2);
-    std::ignore = enqueue_add(client, table, {.on_complete = [](const Status&) {}})->wait();
-    _exit(0);
+    std::promise<bool> has_succeeded;
+    const auto on_complete = [&](const Status& status) { has_succeeded.set_value(status.ok()); };
+    std::ignore = enqueue_add(client, table, {.on_complete = on_complete})->wait();
+    _exit(has_succeeded.get_future().get() ? 0 : 1);
   };
-  const auto expect_exit = [] { EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+  EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), "");
 }
 
-// Expected to fail for the same reason, although the awaited call has no callback.
 TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanBlockBehindACallback) {
   static_initializer = [] {
     const Table table = *connect_client().create_table("initializer_blocking", {2, 1});
@@ -412,11 +362,9 @@ TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanBlockBehindACallback) {
     std::ignore = table.put(kIds, std::as_bytes(std::span(kOnes)));
     _exit(0);
   };
-  const auto expect_exit = [] { EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+  EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), "");
 }
 
-// Expected to fail: the main thread is suspended while it holds the mutex.
 TEST_F(ClientExit, InsideACallbackLetsTheMainThreadQueueAWriteUnderAMutex) {
   const auto run_program = [] {
     alarm(100);
@@ -433,27 +381,22 @@ TEST_F(ClientExit, InsideACallbackLetsTheMainThreadQueueAWriteUnderAMutex) {
     lock.unlock();
     pause();
   };
-  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
 }
 
-// Expected to fail: wait_for does not suspend the main thread.
-TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInATimedWait) {
+TEST_F(ClientExit, InsideACallbackKeepsItsStatusIfTheMainThreadReturnsAfterATimedWait) {
   const auto run_program = [] {
     alarm(100);
-    std::ignore = std::atexit([] { std::this_thread::sleep_for(20s); });
-    const Client writer = connect_client();
-    const Operation write = *enqueue_add(writer, *writer.create_table("main_timed_wait", {2, 1}));
-    const Table other_table = *connect_client().open_table("main_timed_wait");
-    begin_exit_in_callback(other_table);
+    const Client client = connect_client();
+    const Table table = *client.create_table("main_timed_wait", {2, 1});
+    const Operation write = *enqueue_add(client, table);
+    begin_exit_in_callback(table);
     std::ignore = write.wait_for(1s);
-    _exit(6);
   };
-  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), "Exited with exit status 6");
+  EXPECT_EXIT((run_program(), _exit(6)), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("main_timed_wait")), ExitedWithCode(1), "");
 }
 
-// Expected to fail: the exit skips the callback, so the thread's wait never ends.
 TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatAwaitsCallbacks) {
   const auto run_program = [] {
     alarm(100);
@@ -465,13 +408,11 @@ TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatAwaitsCall
       alarm(2);
       std::ignore = enqueue_add(writer, table, {.on_complete = [](const Status&) {}})->wait();
     });
-    exit_in_callback(*connect_client().open_table("awaited_callback"));
+    exit_in_callback(table);
   };
-  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
 }
 
-// Expected to fail: the exit waits for the blocked client until the timeout of its write, which is 120 s.
 TEST_F(ClientExit, InsideACallbackIsNotDelayedByABlockedClient) {
   const auto run_program = [] {
     alarm(100);
@@ -493,14 +434,13 @@ TEST_F(ClientExit, InsideACallbackIsNotDelayedByABlockedClient) {
       exit_process(3);
     };
     std::array<float, 2> rows{};
-    const Operation lookup =
-        read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)), {.on_complete = exit_with_mutex});
+    read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)), {.on_complete = exit_with_mutex});
     lock_acquisition.get_future().wait();
     std::ignore = enqueue_add(writer, table, {.on_complete = lock_mutex});
-    std::ignore = lookup.wait();
+    std::this_thread::sleep_for(1h);
   };
-  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
-  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("delayed_exit")), ExitedWithCode(1), "");
 }
 
 TEST_F(ClientExit, ReleasingTheLastHandleInACallbackCancelsNoQueuedWrite) {
@@ -534,22 +474,22 @@ TEST_F(ClientExit, ARefusedQueuedWriteCallsItsCallbackOnce) {
   EXPECT_EXIT(exit_process(count_callbacks()), ExitedWithCode(1), "");
 }
 
-TEST_F(ClientExit, ATimedWaitInsideACallbackDoesNotBlockTheQueuedWrites) {
-  const auto count_expired_waits = [] {
+TEST_F(ClientExit, ACallbackCanWaitForLaterQueuedWrites) {
+  const auto run_program = [] {
+    alarm(100);
     const Client client = connect_client();
     const Table table = *client.create_table("timed_wait", {2, 1});
     std::promise<Operation> second_write;
-    int expired_count = 0;
+    std::promise<bool> has_succeeded;
     const auto wait_for_second_write = [&](const Status&) {
-      expired_count += second_write.get_future().get().wait_for(1h) ? 0 : 1;
-      expired_count += client.wait_for_queued_writes(0, 1h) ? 0 : 1;
+      has_succeeded.set_value(second_write.get_future().get().wait_for(1h) &&
+                              client.wait_for_queued_writes(0, 1h) && client.flush().ok());
     };
     std::ignore = enqueue_add(client, table, {.on_complete = wait_for_second_write});
     second_write.set_value(*enqueue_add(client, table));
-    if (!client.wait_for_queued_writes(0, 60s)) std::_Exit(EXIT_FAILURE);
-    return expired_count;
+    _exit(has_succeeded.get_future().get() ? 0 : 1);
   };
-  EXPECT_EXIT(exit_process(count_expired_waits()), ExitedWithCode(2), "");
+  EXPECT_EXIT(run_program(), ExitedWithCode(0), "");
 }
 
 TEST_F(ClientExit, CallbacksOfTwoClientsCancelEachOthersCalls) {
@@ -566,6 +506,7 @@ TEST_F(ClientExit, CallbacksOfTwoClientsCancelEachOthersCalls) {
     std::array<std::optional<Operation>, 2> pending_calls;
     std::array<bool, 2> are_cancelled{};
     std::barrier barrier(3);
+    std::latch callback_ends(2);
     for (const size_t index : {0, 1}) {
       const auto on_complete = [&, index](const Status&) {
         pending_calls[index] = start_lookup(index, {});
@@ -573,11 +514,12 @@ TEST_F(ClientExit, CallbacksOfTwoClientsCancelEachOthersCalls) {
         pending_calls[1 - index]->cancel();
         are_cancelled[index] = pending_calls[1 - index]->wait_for(0s).has_value();
         completing_calls[1 - index].cancel();
+        callback_ends.count_down();
       };
       completing_calls.push_back(start_lookup(index, {.on_complete = on_complete}));
     }
     barrier.arrive_and_wait();
-    for (const Operation& call : completing_calls) std::ignore = call.wait();
+    callback_ends.wait();
     return are_cancelled[0] && are_cancelled[1];
   };
   EXPECT_EXIT(exit_process(run_program("hedged") ? 0 : 1), ExitedWithCode(0), "");
@@ -592,23 +534,25 @@ TEST_F(ClientExit, CallbacksOfTwoClientsReadTheResultsOfTheCallsThatTheyCancel) 
     std::vector<Operation> calls;
     std::array<bool, 2> have_succeeded{};
     std::barrier barrier(3);
+    std::latch callback_ends(2);
     for (const size_t index : {0, 1}) {
       const auto on_complete = [&, index](const Status&) {
         barrier.arrive_and_wait();
         calls[1 - index].cancel();
         have_succeeded[index] = calls[1 - index].wait().ok();
+        callback_ends.count_down();
       };
       calls.push_back(tables[index].get_async(kIds, std::as_writable_bytes(std::span(rows[index])),
                                               {.on_complete = on_complete}));
     }
     barrier.arrive_and_wait();
-    for (const Operation& call : calls) std::ignore = call.wait();
+    callback_ends.wait();
     return have_succeeded[0] && have_succeeded[1];
   };
   EXPECT_EXIT(exit_process(run_program() ? 0 : 1), ExitedWithCode(0), "");
 }
 
-TEST_F(ClientExit, ARestoreCancelsAWriteThatIsStillValidatingItsIds) {
+TEST_F(ClientExit, ARestoreFailsAWriteThatIsStillValidatingItsIds) {
   const auto run_program = [] {
     alarm(100);
     const Table table = *connect_client().create_table("validation", {2, 1});
@@ -625,7 +569,7 @@ TEST_F(ClientExit, ARestoreCancelsAWriteThatIsStillValidatingItsIds) {
              std::as_bytes(std::span(kOnes)))
         .code;
   };
-  EXPECT_EXIT(exit_process(run_program() == ErrorCode::kCancelled ? 0 : 1), ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_process(run_program() == ErrorCode::kStaleHandle ? 0 : 1), ExitedWithCode(0), "");
   EXPECT_EXIT(exit_process(read_add_count("validation")), ExitedWithCode(0), "");
 }
 
