@@ -49,3 +49,13 @@ Replica patterns are pseudorandom and part of the disk format, so no placement k
 
 More than max(f, n / 8) late members passed for overload, until the eviction timeout. Raising that limit would evict under real overload. Counting a silent host of one server as failed would do the same,
 since each late server is then a whole host. So the rule needs a domain with several members, all silent, and it discounts only their outstanding delays. A machine that has been answering late still extends the timeouts.
+
+`benchmarks/fault_latency.py --zones 6 --cases pause_leader_zone` pauses 37 or 38 members with the leader and an etcd member. These runs alternated, with 240 servers on 3 cores at a load average of 65 to 110. The new build had only -O1.
+
+| build | lookup p99 of the worst 100 ms | recovery | slowest write |
+|---|---:|---:|---:|
+| 0c3975b | 590; 2,380; 1,179 | 2,200; 2,200; 2,000 | 1,844; 1,972; 2,121 |
+| New | 630; 392; 695 | 500; 300; 600 | 537; 512; 663 |
+
+What remains is the takeover. If the leader survives and an etcd member falls silent, writes wait 1.2 to 1.4 s, against 0.3 s in the simulator. The likely cause is that a compare-and-swap is not hedged,
+and waits for its attempt's timeout of 1 s. We have not confirmed that.
