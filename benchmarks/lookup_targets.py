@@ -92,13 +92,22 @@ def main() -> None:
     options = parser.parse_args()
     cases = {name: case for name, case in CASES.items() if name.startswith(tuple(options.prefixes))}
     for server_count in sorted({case.server_count for case in cases.values()}):
-        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-            with run_cluster(options.executable, directory, ["--servers", server_count]):
-                for name, case in cases.items():
-                    if case.server_count != server_count:
-                        continue
-                    cluster = [options.executable, "cluster"]
-                    run_command([*cluster, "set-read-budget", "--dir", directory, case.read_budget])
+        with (
+            tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+            run_cluster(options.executable, directory, ["--servers", server_count]),
+        ):
+            for name, case in cases.items():
+                if case.server_count == server_count:
+                    run_command(
+                        [
+                            options.executable,
+                            "cluster",
+                            "set-read-budget",
+                            "--dir",
+                            directory,
+                            case.read_budget,
+                        ]
+                    )
                     print(name, measure_case(options, directory, case), flush=True)
 
 

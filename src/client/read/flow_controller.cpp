@@ -133,8 +133,11 @@ bool FlowController::advance_call(Entry& call, bool is_overtaking) {
     call.has_started = true;
     bool has_more_steps = false;
     for (ReadPart& part : call.parts) {
-      const size_t row_count = std::min({part.targets.size() - part.admitted_count, plan_rows,
-                                         std::max(part.flow->get_window().get_size(), kMaxSmallLookupRows)});
+      // The window does not split a lookup's plan: shorter runs cost more per row, so overload would persist.
+      const size_t window_rows = call.options.is_background
+                                     ? std::max(part.flow->get_window().get_size(), kMaxSmallLookupRows)
+                                     : plan_rows;
+      const size_t row_count = std::min({part.targets.size() - part.admitted_count, plan_rows, window_rows});
       if (row_count == 0) continue;
       const size_t first_index = std::exchange(part.admitted_count, part.admitted_count + row_count);
       readers_[part.group]->start_targets(part, std::span(part.targets).subspan(first_index, row_count));

@@ -286,7 +286,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
             .backlog = batch.plan.last_round_time - now,
             .lane = batch.get_part().lane,
             .is_background = options.is_background,
-            .read_count = batch.get_reads().size(),
+            .read_count = std::min(batch.get_reads().size(), leader_.get_view().members.size()),
             .row_count = batch.get_attempts().size() + batch.get_cached_targets().size()});
   cache_.renew_claims(batch);
   for (ReadAttempt& attempt : batch.get_attempts()) {
@@ -338,7 +338,8 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   } else {
     const PhaseTimer::DecodeScope decode_scope(*batch->get_options().phase_timer, /*symbol_count=*/1);
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
-    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
+    if (++attempt.received_count == attempt.set_size)
+      finish_attempt(*batch, attempt, content, /*ends_run=*/read.next_read == read_index);
   }
   // A server that reads from its peers must keep serving its own rounds.
   if (const Duration delay = batch->get_flow().get_reply_deferral();
@@ -350,7 +351,7 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   return true;
 }
 
-void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content) {
+void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content, bool ends_run) {
   ReadPart& part = batch.get_part();
   if (attempt.trailer.version < attempt.min_version || !part.sink->verify_attempt(attempt, content)) {
     BATCHSTORE_PROBE("client.verification_failed");
@@ -364,13 +365,14 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
       batch.get_reads(attempt)[0].source.position == kCopyPosition) {
     return retrier_.retry_attempt(batch, attempt, ReadFailure::kPlanLost);
   }
-  if (!attempt.is_hedge) {
+  if (!attempt.is_hedge) context_.retry_budget.record_success(attempt.set_size);
+  // A server's reads arrive together, and reading the clock costs a tenth of a row's time.
+  if (!attempt.is_hedge && ends_run) {
     const Duration now = context_.runtime.get_time();
     const Duration latency = now - batch.plan.arrival_time;
     const Duration round_time =
         std::ranges::max(batch.get_reads(attempt), {}, &SymbolRead::round_time).round_time;
     batch.get_flow().record_row(now, batch.plan.timing, latency, round_time - batch.plan.arrival_time);
-    context_.retry_budget.record_success(attempt.set_size);
   }
   cache_.store_row(batch, attempt, content);
   batch.complete_target(attempt, content);

@@ -52,7 +52,8 @@ class GroupReader final : private PlanListener {
   bool apply_plan(ReadBatch& batch, const PlanReply& plan);
   void handle_confirmation(BatchId batch_id, bool is_confirmed) override;
   void start_reads(ReadBatch& batch, const PlanReply& plan);
-  void finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content);
+  // `ends_run` is set if the attempt's last symbol was the last one requested from its server.
+  void finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content, bool ends_run);
 
   ClientContext& context_;
   GroupId group_;

@@ -7,6 +7,8 @@
 namespace batchstore::client {
 namespace {
 
+constexpr size_t kPlanRows = size_t{7} * 128;  // Of a bulk lookup.
+
 class FlowControl : public ScriptedCluster {
  protected:
   void SetUp() override { start_client({.cache_bytes = 0}, 500); }
@@ -56,25 +58,25 @@ TEST_F(FlowControl, CountsALookupUntilItsRowsArrive) {
 
 // The target queueing delay is twice the path's latency here, and kTargetQueueDelay in the next test.
 TEST_F(FlowControl, WindowGrowsOnASlowPathAndShrinksWhenQueuesForm) {
-  start_lookup(make_id_range(50'000), 100s);
-  EXPECT_GT(serve_windows(6, 120ms), 1000);
-  EXPECT_LE(serve_windows(10, 120ms + 4 * 240ms), kMaxSmallLookupRows);
+  start_lookup(make_id_range(100'000), 100s);
+  EXPECT_GT(serve_windows(6, 120ms), 3 * kPlanRows);
+  EXPECT_LE(serve_windows(10, 120ms + 4 * 240ms), kPlanRows);
 }
 
 TEST_F(FlowControl, WindowGrowsOnAFastPathAndShrinksWhenQueuesForm) {
-  start_lookup(make_id_range(50'000), 100s);
-  EXPECT_GT(serve_windows(6, 50ms), 1000);
-  EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), kMaxSmallLookupRows);
+  start_lookup(make_id_range(100'000), 100s);
+  EXPECT_GT(serve_windows(6, 50ms), 3 * kPlanRows);
+  EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), kPlanRows);
 }
 
 TEST_F(FlowControl, AQueueOfUnderTwiceTheTargetShrinksTheWindowOnASlowPath) {
-  start_lookup(make_id_range(50'000), 100s);
-  EXPECT_GT(serve_windows(6, 120ms), 1000);
-  EXPECT_LE(serve_windows(13, 120ms + 400ms), kMaxSmallLookupRows);
+  start_lookup(make_id_range(100'000), 100s);
+  EXPECT_GT(serve_windows(6, 120ms), 3 * kPlanRows);
+  EXPECT_LE(serve_windows(13, 120ms + 400ms), kPlanRows);
 }
 
 TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
-  start_lookup(make_id_range(50'000), 100s);
+  start_lookup(make_id_range(100'000), 100s);
   const size_t row_count = serve_windows(6, 120ms);
   EXPECT_GE(serve_windows(3, 120ms + 200ms), row_count);
 }
@@ -89,7 +91,6 @@ TEST_F(FlowControl, SlowFirstPlanDoesNotDelayTheDetectionOfALoss) {
 // Each owner is in its own size class. Its two plans start with rows that the waiter needs, and never
 // complete.
 TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheCache) {
-  constexpr size_t kPlanRows = size_t{7} * 128;
   constexpr size_t kSharedRowsPerPlan = kPlanRows / 2;
   std::vector<int64_t> waiter_ids;
   int64_t first_id = 0;
