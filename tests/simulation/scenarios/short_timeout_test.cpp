@@ -87,7 +87,7 @@ TEST_P(MixedLookupSizes, KeepTheGoodputUnderOverload) {
   run_for(kTimeout);
 }
 
-// A known issue: tokens are shared by plan. One lookup of every client takes 3 s, under half the timeout.
+// A known issue: large lookups get only a quarter of the tokens, although one lookup of every client takes 3 s.
 using ManySmallLookups = Scenario;
 TEST_F(ManySmallLookups, LetLargeOnesFinish) {
   constexpr size_t kLargeClientCount = 4;
@@ -158,11 +158,9 @@ TEST_P(MostlyCachedLookup, IsNotStarvedBySmallerLookups) {
   wait_until([&] { return running_count == 0; });
 }
 
-// A known issue: lookups start too late to finish, and their tokens are lost.
 using VeryShortTimeouts = ShortTimeouts;
 TEST_F(VeryShortTimeouts, CostAtMostATenthOfTheGoodput) {
-  const double goodput = measure_goodput({7, 100, 600, 1s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 0.9), "goodput");
+  EXPECT_GT(measure_goodput({7, 100, 600, 1s}), 0.9);
 }
 
 }  // namespace
