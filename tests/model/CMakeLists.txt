@@ -119,6 +119,9 @@ add_model_instance(histories cold_copy MACROS DISCARDED_IDS
 add_model_instance(cold_copies log_stamps
   RULES RECORD_COMMITS RECORD_EPOCHS REFUSE_OLD_STORE CHECK_HISTORY RESET_RECORD)
 add_model_instance(addresses replaced_host RULES CLAIM_REVISION IGNORE_REPLACED)
+add_model_instance(lanes two_lanes MACROS RESTARTS=1
+  RULES SHARED_SEQUENCE IDLE_IF_FREE RELEASE_OWN_ROUND CLAIM_ROUND SHARED_BUCKET CAP_BUCKET START_EMPTY SMALL_FIRST
+        BULK_SHARE REPAY_OVERTAKERS)
 
 add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
 add_model_instance(replication old_disk_of_primary LARGE

@@ -26,7 +26,7 @@ printf '%s\n' "${definitions[@]}" "#include \"$model_path\"" >instance.pml
 spin -o2 -a instance.pml
 # Every action reads global state, so partial order reduction gains nothing. HC4 stores 64-bit state hashes.
 gcc "-O${OPTIMIZATION_LEVEL:-0}" -w -DSAFETY -DNOREDUCE -DNOFAIR -DHC4 -DMEMLIM=16000 pan.c -o pan
-./pan -E -n -w22 | tee report.txt
+./pan -E -n -w22 -m200000 | tee report.txt
 if [[ -f instance.pml.trail ]]; then
   ./pan -r instance.pml.trail | grep -F '[D_STEP'
   exit 1
