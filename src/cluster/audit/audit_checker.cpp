@@ -61,11 +61,15 @@ class AuditChecker {
       return make_invalid_argument("line {}: format version {} is unknown; this release reads version {}",
                                    line_number_, std::string(fields[0]), kAuditFormatVersion);
     }
+    const uint32_t previous_round_nanoseconds = round_nanoseconds_;
     if (fields.size() != 4 || !parse_setting(fields[2], "round_ns=", round_nanoseconds_) ||
         !parse_setting(fields[3], "token_burst=", token_burst_)) {
       torn_line_error_ = make_invalid_argument("line {}: malformed header", line_number_);
       return absl::OkStatus();
     }
+    // The symbols of a lower budget leave the bucket of the new one empty at worst.
+    if (round_nanoseconds_ < previous_round_nanoseconds)
+      debt_ = std::min(debt_, int64_t{round_nanoseconds_} * (int64_t{token_burst_} - 1));
     has_header_ = true;
     is_after_header_ = true;
     torn_line_error_ = absl::OkStatus();

@@ -41,6 +41,7 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
   const bool is_new_term = std::exchange(term_, term) != term;
   if (is_new_term) {
     budget_ = ReadBudget(environment_.config);
+    bucket_.adopt_budget(environment_.runtime.get_time());
     // A previous process of this server may have served any earlier round.
     used_rounds_ = budget_.is_limited()
                        ? UsedRounds(leader_time / budget_.round_duration, 2 * count_window_rounds(budget_))

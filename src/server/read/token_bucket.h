@@ -8,9 +8,12 @@ namespace batchstore {
 // Without a read budget, it is always full.
 class TokenBucket {
  public:
-  // It starts empty, since the previous process may just have emptied it. `budget` may change later.
+  // It starts empty, since the previous process may just have emptied it.
   TokenBucket(const ReadBudget& budget, Duration now)
-      : budget_(budget), full_time_(now + budget.round_duration * budget.token_burst) {}
+      : budget_(budget), full_time_(now + get_fill_duration()) {}
+
+  // Call it after `budget` has changed. The tokens spent under a lower budget leave it empty at worst.
+  void adopt_budget(Duration now) { full_time_ = std::min(full_time_, now + get_fill_duration()); }
 
   // Returns when it will hold `token_count` tokens, which must not exceed the burst.
   Duration get_token_time(uint32_t token_count) const {
@@ -26,6 +29,8 @@ class TokenBucket {
   }
 
  private:
+  Duration get_fill_duration() const { return budget_.round_duration * budget_.token_burst; }
+
   const ReadBudget& budget_;
   Duration full_time_;
 };

@@ -68,6 +68,13 @@ TEST(AuditChecker, WindowsSpanARestartButNotAReboot) {
   EXPECT_EQ(check_text(full_burst + "|1 4 7 R 1 0\n").value().over_budget_count, 0);
 }
 
+TEST(AuditChecker, AHigherBudgetStartsWithAnEmptyBucketAtWorst) {
+  const std::string slow_burst =
+      "# batchstore-audit 1 server=s round_ns=1000 token_burst=2\n1 1 50 R 1 0\n1 2 50 R 1 0\n";
+  EXPECT_EQ(check_text(slow_burst + "|2 1 60 R 1 0\n2 2 70 R 1 0\n").value().over_budget_count, 0);
+  EXPECT_EQ(check_text(slow_burst + "|2 1 50 R 1 0\n2 2 50 R 1 0\n").value().over_budget_count, 1);
+}
+
 TEST(AuditChecker, AcceptsATornLineOnlyAtTheEndOfAProcess) {
   EXPECT_EQ(check_text("|1 1 0 R 1 0\n1 2|1 3 30 R 1 0\n1 4").value().read_count, 2);
   EXPECT_THAT(check_text("|1 2\n1 3 30 R 1 0\n").status().ToString(), HasSubstr("line 3: malformed"));

@@ -183,7 +183,7 @@ TEST(OverloadTest, BackgroundJobsUseAnIdleGroupWithoutDelayingLookups) {
     for (const PlanJob& job : jobs) token_count += job.grants.size();
   }
   EXPECT_GT(token_count, 200 * 225 / 2);
-  EXPECT_LT(scheduler.get_max_backlog(200), kBulkHorizonQuanta / 2);
+  EXPECT_LT(scheduler.get_max_backlog(200), 5 * kBackgroundHorizonQuanta);  // That limits the mean.
   std::vector lookups = {scheduler.draw_job(32)};
   scheduler.plan_round(200, lookups);
   EXPECT_EQ(lookups[0].wait_rounds, 0);

@@ -16,11 +16,11 @@ constexpr Round kStart = 1000;
 struct RecordedRun final : ReadRun {
   void finish_reads(size_t /*first_index*/, size_t count, Admission admission) override {
     admission == Admission::kPassed ? passed_counts.push_back(count)
-                                    : static_cast<void>(failed_count += count);
+                                    : failures.resize(failures.size() + count, admission);
   }
 
   std::vector<size_t> passed_counts;
-  size_t failed_count = 0;
+  std::vector<Admission> failures;  // One per read.
 };
 
 class RoundGateTest : public testing::Test {
@@ -51,9 +51,9 @@ class RoundGateTest : public testing::Test {
   size_t count_tokens(Lane lane) const {
     return std::ranges::count(tokens_, static_cast<TableId>(lane), &AuditEntry::table);
   }
-  size_t count_failed_reads() const {
+  size_t count_failed_reads(Admission admission) const {
     size_t count = 0;
-    for (const RecordedRun& run : runs_) count += run.failed_count;
+    for (const RecordedRun& run : runs_) count += std::ranges::count(run.failures, admission);
     return count;
   }
 
@@ -150,14 +150,14 @@ TEST_F(RoundGateTest, ExpiredReadsCostNoToken) {
   start_gate(1);
   run_rounds(100);
   read_symbol(kStart, 1, 50 * kRound);
-  EXPECT_EQ(count_failed_reads(), 1);
+  EXPECT_EQ(count_failed_reads(Admission::kExpired), 1);
   for (Round round = kStart + 60; round < kStart + 80; ++round) read_symbol(round, 1, 50 * kRound);
   process_.get_runtime().pause();
   run_rounds(100);
   process_.get_runtime().resume();
   run_rounds(1);
   EXPECT_EQ(tokens_.size(), 1U);
-  EXPECT_EQ(count_failed_reads(), 20);
+  EXPECT_EQ(count_failed_reads(Admission::kExpired), 20);
 }
 
 TEST_F(RoundGateTest, HedgesSpendPastIdleRoundsAndLeaveSomeToWrites) {
@@ -209,8 +209,19 @@ TEST_F(RoundGateTest, ANewTermFailsQueuedReads) {
   read_symbol(kStart + 5);
   gate_->observe_heartbeat(2, Duration{});
   run_rounds(10);
-  EXPECT_EQ(count_failed_reads(), 1);
+  EXPECT_EQ(count_failed_reads(Admission::kInvalidGrant), 1);
   EXPECT_EQ(tokens_.size(), 1U);
+}
+
+TEST_F(RoundGateTest, AHigherBudgetDoesNotWaitForTheTokensOfALowerOne) {
+  config_.read_budget = 1;
+  start_gate(16);  // The bucket is empty for most of a second.
+  config_.read_budget = 1000;
+  gate_->observe_heartbeat(2, kRound * uint64_t{kStart});
+  submit_reads(kStart, 16, Lane::kSmall, /*term=*/2);
+  EXPECT_TRUE(tokens_.empty());
+  run_rounds(17);
+  EXPECT_EQ(tokens_.size(), 16U);
 }
 
 TEST_F(RoundGateTest, MaintenanceWaitsForARoundFromTheLeader) {
