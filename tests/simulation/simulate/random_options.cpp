@@ -90,7 +90,8 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   }
   options.spares_per_group = random.draw_element({0, 1, 2});
   options.coordinators_per_group = random.draw_element({1, 2, 2, 3});
-  options.read_budget = random.draw_element({0, 0, 500, 5000});
+  options.read_budget =
+      random.draw_element({0, 0, 0, 0, 500, 500, 500, 5000, 5000, 20'000, 100'000, 10'000'000});
   options.max_drift_ppm = random.draw_element<int64_t>({0, 100, kMaxDriftPpm});
   options.timing = draw_timing(random);
   // A large group scrubs about as many symbols per second as a small one.

@@ -6,6 +6,7 @@
 
 #include "config/cluster_layout.h"
 #include "placement/placement.h"
+#include "protocol/read_messages.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/simulate/random_options.h"
 
@@ -14,6 +15,13 @@ namespace batchstore::simulation {
 using namespace std::chrono_literals;
 
 namespace {
+
+constexpr uint32_t kMaxBulkIdCount = 3000;
+// A bulk lookup draws from this many rows, since the final checks read every symbol of every row that was
+// used.
+constexpr uint64_t kMaxBulkRowCount = 700;
+// Per server, so that all lookups in progress fit their timeouts although the smallest group has a fault.
+constexpr uint32_t kBulkLookupsPerSecond = 2;
 
 bool is_due_to_shortened_history(const Status& status, const Limits& limits) {
   return status.code == ErrorCode::kOutcomeUnknown &&
@@ -69,6 +77,11 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
     workers_.push_back({.client = &cluster.add_client({.cache_bytes = 0}),
                         .max_think_time = think_time,
                         .reads_hot_rows = true});
+  }
+  for (int count = random_.draw_element({0, 0, 0, 1, 1, 2}); count > 0; --count) {
+    ClientNode& client = random_.draw_boolean(0.5) ? cluster.clients.front()
+                                                   : cluster.add_client(draw_client_options(random_));
+    workers_.push_back({.client = &client, .max_think_time = 3s, .reads_in_bulk = true});
   }
   if (random_.draw_boolean(0.4)) {
     workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .manages_snapshots = true});
@@ -146,25 +159,49 @@ std::vector<int64_t> Workload::draw_ids(const Target& target, size_t count) {
   return ids;
 }
 
-void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
+std::vector<int64_t> Workload::draw_bulk_ids(const Target& target, uint32_t read_budget) {
+  const uint32_t max_count = read_budget == 0 ? kMaxBulkIdCount : read_budget / kBulkLookupsPerSecond;
+  std::vector<int64_t> ids = draw_ids(
+      target, random_.draw_integer(kMaxSmallLookupRows + 1,
+                                   std::clamp<size_t>(max_count, kMaxSmallLookupRows + 1, kMaxBulkIdCount)));
+  const uint64_t row_count = std::min(target.table->spec.options.row_count, kMaxBulkRowCount);
+  const double hot_probability = random_.draw_element({0.0, 0.1, 0.1, 0.9});
+  for (int64_t& id : ids) {
+    if (!random_.draw_boolean(hot_probability)) id = static_cast<int64_t>(random_.draw_index(row_count));
+  }
+  return ids;
+}
+
+std::vector<std::vector<int64_t>> Workload::draw_lookups(const Worker& worker, const Target& target) {
+  const uint32_t read_budget = cluster_.config.get_read_budget(target.table->spec.pool);
+  if (worker.reads_in_bulk) {
+    std::vector<std::vector<int64_t>> lookups(random_.draw_element({1, 1, 2}));
+    std::ranges::generate(lookups, [&] { return draw_bulk_ids(target, read_budget); });
+    return lookups;
+  }
   // A burst overloads a small group, so that its leader answers BUSY.
-  const bool is_burst = cluster_.config.read_budget != 0 && random_.draw_boolean(0.0005);
-  const size_t lookup_count = is_burst || worker.reads_hot_rows ? 24 : 1;
+  const bool is_burst = read_budget != 0 && random_.draw_boolean(0.0005);
+  std::vector<std::vector<int64_t>> lookups(is_burst || worker.reads_hot_rows ? 24 : 1);
   const size_t count = is_burst || (!worker.reads_hot_rows && random_.draw_boolean(0.03))
                            ? random_.draw_integer(9, 100)
                            : random_.draw_integer(1, 4);
+  std::ranges::generate(lookups, [&] { return draw_ids(target, count); });
+  return lookups;
+}
+
+void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
+  std::vector<std::vector<int64_t>> lookups = draw_lookups(worker, target);
   const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
   const auto on_complete = [this, &worker, &target, is_dropped,
-                            open_count = std::make_shared<size_t>(lookup_count)](const Status& status) {
+                            open_count = std::make_shared<size_t>(lookups.size())](const Status& status) {
     if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
     const bool is_permitted =
         status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
     if (!status.ok() && !is_permitted) cluster_.monitor.report_violation("a read failed: " + status.message);
     if (--*open_count == 0) schedule_call(worker);
   };
-  for (size_t index = 0; index < lookup_count; ++index) {
-    worker.call = worker.client->start_read(*target.table, draw_ids(target, count), timeout, on_complete);
-  }
+  for (std::vector<int64_t>& ids : lookups)
+    worker.call = worker.client->start_read(*target.table, std::move(ids), timeout, on_complete);
 }
 
 void Workload::start_write(Worker& worker, Target& target, Duration timeout) {

@@ -45,6 +45,7 @@ class Workload {
     bool is_active = false;
     CallId call = 0;
     bool reads_hot_rows = false;  // Often enough that they get hot copies.
+    bool reads_in_bulk = false;
     bool manages_snapshots = false;
     bool uses_optimizer_state = false;
     const RecordedTable* table = nullptr;  // Of the read or write in progress.
@@ -58,6 +59,9 @@ class Workload {
   void add_target(const TableSpec& spec);
   void schedule_call(Worker& worker);
   std::vector<int64_t> draw_ids(const Target& target, size_t count);
+  std::vector<int64_t> draw_bulk_ids(const Target& target, uint32_t read_budget);
+  // Returns the ids of each of the lookups that `worker` starts together.
+  std::vector<std::vector<int64_t>> draw_lookups(const Worker& worker, const Target& target);
   void start_read(Worker& worker, Target& target, Duration timeout);
   void start_write(Worker& worker, Target& target, Duration timeout);
   void adopt_added_rows();
