@@ -150,10 +150,21 @@ MembershipInput MemberMonitor::make_membership_input() const {
   for (const Position position : group_.active) {
     if (cut_off_servers.contains(group_.view.members[position].server)) input.cut_off.insert(position);
   }
+  // A return moves an old store aside, which only a possible rebuild justifies.
+  absl::flat_hash_set<ServerId> kept_servers;
+  const PositionSet sources =
+      (group_.view.get_positions(MemberState::kInSync) & group_.joined) - group_.incomplete;
+  for (const Position position : group_.view.get_positions(MemberState::kOut)) {
+    const Member& member = group_.view.members[position];
+    const LogStamp stamp = context_.links.get_link(member.server).probe_reply.log_stamp;
+    if (stamp != 0 && stamp < member.required_stamp && !group_.classes.is_decodable(position, sources))
+      kept_servers.insert(member.server);
+  }
   for (const ServerId server : context_.links.get_servers()) {
     const bool stays_full = has_space && sessions[server] == nullptr &&
                             context_.links.get_link(server).probe_reply.disk_state == DiskState::kFull;
-    if (!stays_full && !cut_off_servers.contains(server) && is_ready(server, sessions[server]))
+    if (!stays_full && !kept_servers.contains(server) && !cut_off_servers.contains(server) &&
+        is_ready(server, sessions[server]))
       input.ready_servers.push_back(server);
   }
   return input;

@@ -190,7 +190,7 @@ absl::StatusOr<Catalog> adopt_copy(ClusterSession& session, RemoteHosts& hosts, 
   BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("stop", select_nodes(coordinators, /*is_local=*/false)));
   start_local_nodes(session, other_nodes, timeout);
   const std::vector<Node> remote_nodes = select_nodes(other_nodes, /*is_local=*/false);
-  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("start", remote_nodes));
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", remote_nodes));
   // A server that stays silent is evicted, or named in the error.
   session
       .wait_for_status(timeout,
@@ -210,7 +210,8 @@ absl::StatusOr<Catalog> adopt_copy(ClusterSession& session, RemoteHosts& hosts, 
   absl::StatusOr<Catalog> catalog = replace_metadata(session, adoption, timeout);
   if (!catalog.ok()) return add_error_context("the coordinators stay stopped", catalog.status());
   start_local_nodes(session, coordinators, timeout);
-  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("start", select_nodes(coordinators, /*is_local=*/false)));
+  BATCHSTORE_RETURN_IF_ERROR(
+      hosts.control_units("enable --quiet --now", select_nodes(coordinators, /*is_local=*/false)));
   BATCHSTORE_RETURN_IF_ERROR(add_error_context("the copy is adopted, but the cluster does not serve yet",
                                                session.wait_for_status(timeout, check_cluster_serving)));
   return catalog;

@@ -123,6 +123,17 @@ TEST_P(AllOldStores, AreRefusedByALeaderThatHasKeptRunning) {
   EXPECT_EQ(read_row(kRow).put, 2);
 }
 
+TEST_P(AllOldStores, StayInPlaceAlthoughOneServerHasBeenEvicted) {
+  write_row(WriteKind::kPut, kRow);
+  run_for(2s);
+  evict_server(0);
+  crash_nodes();
+  exchange_disks(list_servers());
+  start_nodes();
+  expect_refusal();
+  expect_adoption();
+}
+
 TEST_P(AllOldStores, AreRefusedIfTheStandbyStartsFirst) {
   CoordinatorNode* const leader = cluster_->find_leader(0);
   write_without_etcd();
