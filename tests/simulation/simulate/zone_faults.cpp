@@ -3,7 +3,8 @@
 
 namespace batchstore::simulation {
 
-// A zone is survivable if its members can be evicted, and a majority remains.
+// A zone is survivable if its members can be evicted, and a majority remains. A takeover beside servers that
+// have recently restarted also needs more than w + f holders of each row; see docs/known-issues.md.
 std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group) const {
   std::vector<ServerId> servers;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
@@ -15,8 +16,13 @@ std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group)
   for (size_t position = 0; position < view.members.size(); ++position) {
     if (std::ranges::binary_search(servers, view.members[position].server)) positions.insert(position);
   }
-  if (2 * positions.size() >= view.members.size() ||
-      !cluster_.get_group_layout(group).is_durable_without(positions))
+  const Layout& layout = cluster_.get_group_layout(group);
+  const uint32_t limit =
+      layout.get_parameters().fault_limit +
+      (can_fail_metadata_
+           ? 0
+           : compute_max_skip_limit(layout.get_parameters(), cluster_.config.limits.skipped_holder_percent));
+  if (2 * positions.size() >= view.members.size() || layout.compute_residual_distance(positions) <= limit)
     return {};
   return servers;
 }
