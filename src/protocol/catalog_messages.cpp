@@ -57,7 +57,7 @@ BATCHSTORE_DEFINE_PROTOBUF(RestoreSnapshots, snapshots)
 
 BATCHSTORE_DEFINE_PROTOBUF(AdvanceOperation, generation)
 
-BATCHSTORE_DEFINE_PROTOBUF(AbandonOperation, creation_id)
+BATCHSTORE_DEFINE_PROTOBUF(AbandonOperation, creation_id, pool)
 
 BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids, pools)
 

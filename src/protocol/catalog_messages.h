@@ -108,6 +108,7 @@ BATCHSTORE_DECLARE_PROTOBUF(AdvanceOperation);
 // Drops this table unless it is published, and with a snapshot the others of its operation.
 struct AbandonOperation {
   uint64_t creation_id = 0;
+  uint32_t pool = 0;  // Of the table. A client sends the command to that pool.
 };
 BATCHSTORE_DECLARE_PROTOBUF(AbandonOperation);
 

@@ -141,7 +141,7 @@ class StagedRestore {
   Status open_tables() {
     Status status = check_name();
     if (status.ok() && options_.if_exists == IfExists::kReplace && options_.part.index == 0)
-      status = replacement_lease_.mark_table(name_);
+      status = replacement_lease_.mark_table(name_, options_.pool);
     if (status.ok()) status = open_staging_table();
     if (status.ok())
       status = open_or_create_table(progress_name_, {options_.part.count, 2, DataType::kInt64}, progress_);
@@ -263,7 +263,10 @@ class StagedRestore {
 
   Status wait_for_publication(const CatalogVersion& version) const {
     const client::DeadlineScope deadline_scope(client_.get_options().timeout);
-    Status status = client::wait_for_all_groups(client_.get_state(), version).get_status();
+    // The pool of a table that the staging table has replaced is no longer known.
+    std::vector<PoolId> pools;
+    if (options_.if_exists == IfExists::kFail) pools = {staging_->get_state().binding->get_spec()->pool};
+    Status status = client::wait_for_all_groups(client_.get_state(), version, pools).get_status();
     if (status.ok() || status.code == ErrorCode::kCancelled) return status;
     return {ErrorCode::kOutcomeUnknown,
             fmt::format("table '{}' was imported, but that may not have reached all groups: {}", name_,

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import batchstore
@@ -101,6 +102,19 @@ def test_a_lookup_spans_pools_after_a_restore_in_one(client, tables):
     assert_rows(client, tables, ROWS)
 
 
+def test_no_lookup_mixes_the_pools_across_a_restore(local_cluster, client, tables):
+    names = [(table, f"{table.name}.saved") for table in tables]
+    client.create_snapshots(names)
+    with local_cluster.connect(cache_bytes=0, timeout=120) as reader, ThreadPoolExecutor(1) as executor:
+        lookups = [(reader.open_table(pool), IDS) for pool in POOLS]
+        for _ in range(5):
+            client.write_many([Add(table, IDS, ROWS) for table in tables])
+            restore = executor.submit(client.restore_snapshots, names)
+            while not restore.done():
+                np.testing.assert_array_equal(*reader.get_many(lookups))
+            restore.result()
+
+
 def test_added_rows_stay_in_the_pool(local_cluster, tables):
     tables[1].resize(10**6)
     with pause_nodes(local_cluster, pool="default"):
@@ -142,7 +156,17 @@ def test_a_failed_pool_stops_only_its_own_tables(
         imported.restore_snapshot("saved")
         imported.export(tmp_path / "exported.npy")
         np.testing.assert_array_equal(np.load(tmp_path / "exported.npy"), ROWS)
-        new_client.create_table("created", 10, 4, pool=pool)
+        created = new_client.create_table("created", 10**6, ROWS.shape[1], pool=pool)
+        created.open_optimizer_state("adagrad")
+        created.put(IDS, ROWS)
+        created.export(tmp_path / "backup.safetensors", written_only=True)
+        copy = new_client.import_table(
+            "imported.copy", tmp_path / "backup.safetensors", pool=pool, replace=True
+        )
+        np.testing.assert_array_equal(copy.get(IDS), ROWS)
+        created.drop_optimizer_state("adam")
+        with pytest.raises(batchstore.AlreadyExistsError):
+            new_client.create_table("created", 1, 1, pool=pool)
         new_client.rename_table("created", "renamed")
         new_client.drop_table("renamed")
     assert_rows(client, tables, ROWS)

@@ -31,10 +31,12 @@ std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables) {
   return tables;
 }
 
-Result<CatalogReply> wait_for_all_groups(const Client::State& client, const CatalogVersion& version) {
+Result<CatalogReply> wait_for_all_groups(const Client::State& client, const CatalogVersion& version,
+                                         const std::vector<PoolId>& pools) {
   std::string delay;
   while (true) {
-    Result<CatalogReply> reply = submit_command(client, AwaitChange{version}, client.options.timeout);
+    Result<CatalogReply> reply =
+        submit_command(client, AwaitChange{version, {}, pools}, client.options.timeout);
     if (!reply.ok())
       return Status{reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
     if (!reply->is_pending) return reply;
@@ -43,8 +45,8 @@ Result<CatalogReply> wait_for_all_groups(const Client::State& client, const Cata
 }
 
 Status wait_for_earlier_change(const Client::State& client, const CatalogVersion& version,
-                               std::string_view fact) {
-  Status status = wait_for_all_groups(client, version).get_status();
+                               std::string_view fact, const std::vector<PoolId>& pools) {
+  Status status = wait_for_all_groups(client, version, pools).get_status();
   if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
     return status;
   return {ErrorCode::kOutcomeUnknown,
@@ -61,13 +63,15 @@ Status confirm_refusal(const Client::State& client, const Status& refusal,
   if (!listing.ok()) return listing.get_status();
   const Catalog& catalog = listing->catalog;
   CatalogVersion version{catalog.rebuild_generation};
+  std::vector<PoolId> pools;
   for (const TableSpec& table : catalog.tables) {
-    if (std::ranges::count(names, table.name) != 0)
-      version.generation = std::max(version.generation, table.generation);
+    if (std::ranges::count(names, table.name) == 0) continue;
+    version.generation = std::max(version.generation, table.generation);
+    pools.push_back(table.pool);
   }
   if (const uint64_t age = catalog.generation - version.generation; age < catalog.recent_changes.size())
     version.change_id = catalog.recent_changes[catalog.recent_changes.size() - 1 - age].id;
-  const Status status = wait_for_earlier_change(client, version, refusal.message);
+  const Status status = wait_for_earlier_change(client, version, refusal.message, pools);
   return status.ok() ? refusal : status;
 }
 

@@ -312,8 +312,8 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
                                                   *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();
   if (spec.get_status().code != ErrorCode::kNotFound) return spec.get_status();
-  return wait_for_earlier_change(client, listing->catalog.get_version(),
-                                 "the optimizer state does not exist");
+  return wait_for_earlier_change(client, listing->catalog.get_version(), "the optimizer state does not exist",
+                                 {state_->binding->get_spec()->pool});
 }
 
 const ClientOptions& Client::get_options() const { return state_->options; }

@@ -17,11 +17,12 @@ class ReplacementLease {
   ~ReplacementLease();
 
   // Call this at most once.
-  Status mark_table(const std::string& name);
+  Status mark_table(const std::string& name, const std::string& pool_name);
 
  private:
   const Client::State& client_;
   uint64_t creation_id_ = 0;
+  PoolId pool_ = 0;
   std::jthread renewal_thread_;
 };
 

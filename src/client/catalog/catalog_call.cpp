@@ -29,12 +29,13 @@ std::vector<uint64_t> list_awaited_tables(const CatalogCommand& command) {
   return ids;
 }
 
-// Returns the pools of the existing tables that `command` names, in ascending order.
+// Returns the pools that `command` names by id, itself or through a table, in ascending order.
 std::vector<PoolId> list_table_pools(const CatalogCommand& command) {
   std::set<PoolId> pools;
-  const auto add_pools = [&]<typename Command>(const Command& typed) {
+  const auto add_pools = [&](const auto& typed) {
     if constexpr (requires { typed.table.pool; }) pools.insert(typed.table.pool);
-    if constexpr (std::is_same_v<Command, RenewLease>) pools.insert(typed.pool);
+    if constexpr (requires { typed.pool; }) pools.insert(typed.pool);
+    if constexpr (requires { typed.pools; }) pools.insert(typed.pools.begin(), typed.pools.end());
     if constexpr (requires { typed.snapshots; }) {
       for (const NamedSnapshot& snapshot : typed.snapshots) pools.insert(snapshot.table.pool);
     }
@@ -103,9 +104,8 @@ void CatalogCall::stop() {
   retry_timer_.reset();
   const auto* creation = std::get_if<CreateSnapshots>(&request_.command);
   if (creation == nullptr || creation->snapshots.empty() || phase_ != Phase::kAwaiting) return;
-  const AbandonOperation command{creation->snapshots.front().creation_id};
-  context_.calls.start_call(std::make_unique<CatalogCall>(
-                                context_, groups_, command, [](const auto&) {}, pools_),
+  const AbandonOperation command{creation->snapshots.front().creation_id, pools_.front()};
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, command, [](const auto&) {}),
                             context_.runtime.get_time() + context_.options.timeout);
 }
 

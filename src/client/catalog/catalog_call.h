@@ -11,7 +11,7 @@ class CatalogCall final : public Call {
   // After a change that takes several steps, the reply has the catalog from after the last.
   using ResultCallback = absl::AnyInvocable<void(Result<CatalogReply>)>;
 
-  // The call also waits for `pools`. If the command names no table, it goes to the first of them.
+  // The call also waits for `pools`.
   CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
               ResultCallback on_complete, std::vector<PoolId> pools = {});
 

@@ -41,7 +41,8 @@ void ImportCall::stop() {
   step_timer_->cancel();
   imports_.clear();
   parts_.reset();
-  if (spec_.id != 0 && phase_ < Phase::kAbandoning) submit_command(AbandonOperation{spec_.creation_id});
+  if (spec_.id != 0 && phase_ < Phase::kAbandoning)
+    submit_command(AbandonOperation{spec_.creation_id, spec_.pool});
 }
 
 void ImportCall::submit_command(CatalogCommand command) {
@@ -91,7 +92,7 @@ void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
   if (phase_ == Phase::kSealing && reply.get_status().code == ErrorCode::kOutcomeUnknown) {
     seal_failure_ = reply.get_status();
     phase_ = Phase::kAbandoning;
-    return submit_command(AbandonOperation{spec_.creation_id});
+    return submit_command(AbandonOperation{spec_.creation_id, spec_.pool});
   }
   if (!reply.ok() && phase_ == Phase::kAbandoning) return finish(seal_failure_);
   if (!reply.ok())
