@@ -40,11 +40,12 @@ void merge_node(const TopologyNode& node, size_t index, bool decides_address,
 
 }  // namespace
 
-TopologyTracker::TopologyTracker(ClusterConfig config, const std::shared_ptr<const Layout>& layout,
+TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Layout> layout,
                                  Callback on_change)
     : config_(std::move(config)), on_change_(std::move(on_change)) {
   if (layout) {
-    layouts_ = config_.count_pools() == 1 ? PoolLayouts{layout} : make_pool_layouts(config_).value();
+    layouts_ =
+        config_.count_pools() == 1 ? PoolLayouts{std::move(layout)} : make_pool_layouts(config_).value();
     return;
   }
   config_.other_pools.clear();

@@ -13,7 +13,7 @@ class TopologyTracker {
  public:
   // With a null `layout`, only the coordinators' addresses in `config` are used until the first merge.
   // Otherwise it is the layout of one of the pools, and `config` must be valid.
-  TopologyTracker(ClusterConfig config, const std::shared_ptr<const Layout>& layout, Callback on_change);
+  TopologyTracker(ClusterConfig config, std::shared_ptr<const Layout> layout, Callback on_change);
 
   // The reference stays valid. A merge invalidates references to nodes and pools.
   const ClusterConfig& get_config() const { return config_; }

@@ -95,7 +95,7 @@ absl::StatusOr<PoolId> find_or_append_pool(const ExpansionOptions& options, uint
   }
   if (pool.ok()) {
     BATCHSTORE_RETURN_IF_ERROR(check_pool_request(request, config.get_pool(*pool)));
-    return pool;
+    return *pool;
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const auto first_layout, make_cluster_layout(config));
   config.initial_group_count = get_active_group_count(config, first_layout->get_parameters(), 0);

@@ -83,10 +83,14 @@ void ServerNode::check_stop_cause(const absl::Status& cause) {
     get_context().monitor.report_violation(get_name() + " stopped on a full disk: " + cause.ToString());
 }
 
-static std::shared_ptr<const Layout> make_group_layout(const ClusterConfig& config, GroupId group) {
+namespace {
+
+std::shared_ptr<const Layout> make_group_layout(const ClusterConfig& config, GroupId group) {
   const PoolConfig pool = config.get_pool(config.get_pool_id(group));
   return make_layout(pool.code, pool.layout_server_count).value();
 }
+
+}  // namespace
 
 absl::Status ServerNode::start_program(Process& process) {
   const NodeContext& context = get_context();
