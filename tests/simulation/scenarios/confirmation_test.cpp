@@ -1,4 +1,7 @@
 // A deposed leader that has not noticed, and a client whose cache only a leader validates.
+#include <gmock/gmock.h>
+
+#include "protocol/catalog_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -43,11 +46,33 @@ class Confirmation : public Scenario {
     cluster_->world.links.block_link(leader_->get_name(), std::string(kMetadataHost));
   }
 
-  void expect_no_lookup_after_resuming() {
+  void resume_leader() {
     leader_->resume();
-    ASSERT_TRUE(leader_->get_status().accepts_reads);
-    for (int count = 0; count < 10; ++count)
-      EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/100ms)), ErrorCode::kOk);
+    EXPECT_TRUE(leader_->get_status().accepts_reads);
+  }
+
+  // A leader that loses witnesses stops using them, unless it has noticed by then that it hears no servers.
+  void resume_leader_before_witnesses() {
+    Links& links = cluster_->world.links;
+    for (const Node& witness : cluster_->witnesses) links.block_link(witness.get_name(), leader_->get_name());
+    resume_leader();
+    run_for(2 * cluster_->config.timing.lag_timeout);
+    for (const Node& witness : cluster_->witnesses)
+      links.unblock_link(witness.get_name(), leader_->get_name());
+  }
+
+  // A client soon abandons a silent leader, so a list of the tables awaits the confirmation for a whole
+  // lease.
+  void expect_no_confirmation() {
+    std::optional<CatalogReply> reply;
+    cluster_->message_client.on_reply = [&](Bytes frame) {
+      if (CatalogReply message; decode_message(frame, message)) reply = message;
+    };
+    cluster_->message_client.send(leader_->get_name() + ":1", CatalogRequest{.command = ListTables{}});
+    EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kOk);
+    wait_until([&] { return reply.has_value(); });
+    cluster_->message_client.on_reply = [](Bytes) {};
+    EXPECT_THAT(reply.value_or(CatalogReply{}).cause, testing::HasSubstr("has not been confirmed"));
   }
 
   // Returns the destinations of the probes that `action` causes, which omits the periodic ones to the
@@ -73,14 +98,16 @@ class Confirmation : public Scenario {
 TEST_F(Confirmation, ALeaderWhoseClockStoppedAnswersNoLookup) {
   isolate_leader();
   write_row(WriteKind::kPut, kRow, 1);
-  expect_no_lookup_after_resuming();
+  resume_leader();
+  expect_no_confirmation();
 }
 
 TEST_F(Confirmation, AWitnessThatTheSuccessorMissesConfirmsNoLookup) {
   isolate_leader();
   separate_hosts(get_standby(), cluster_->witnesses[0]);
   write_row(WriteKind::kPut, kRow, 1);
-  expect_no_lookup_after_resuming();
+  resume_leader_before_witnesses();
+  expect_no_confirmation();
 }
 
 TEST_F(Confirmation, WitnessesThatHaveForgottenTheSuccessorConfirmNoLookup) {
@@ -89,7 +116,8 @@ TEST_F(Confirmation, WitnessesThatHaveForgottenTheSuccessorConfirmNoLookup) {
   separate_from_all(get_standby(), cluster_->witnesses);
   std::ranges::for_each(cluster_->witnesses, &Node::crash);
   std::ranges::for_each(cluster_->witnesses, &Node::start);
-  expect_no_lookup_after_resuming();
+  resume_leader_before_witnesses();
+  expect_no_confirmation();
   for (const WitnessNode& witness : cluster_->witnesses) EXPECT_EQ(witness.get_status().session_count, 1);
 }
 
@@ -231,7 +259,8 @@ TEST_P(PartitionedServers, NeitherConfirmALeaderWhoseClockStoppedNorPreventItsRe
     separate_hosts(cluster_->servers[server], stays_with_leader ? get_standby() : *leader_);
   }
   write_row(WriteKind::kPut, kRow, 1);
-  expect_no_lookup_after_resuming();
+  resume_leader();
+  expect_no_confirmation();
 }
 
 }  // namespace
