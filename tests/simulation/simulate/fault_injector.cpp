@@ -144,11 +144,12 @@ FrameAction FaultInjector::inspect_frame(const FrameInfo& info) {
   return FrameAction::kDeliver;
 }
 
-void FaultInjector::schedule_undo(const std::string& description, Callback undo) {
+void FaultInjector::schedule_undo(const std::string& description, Callback undo,
+                                  std::optional<Duration> duration) {
   undos_.emplace(++undo_count_, std::move(undo));
   spdlog::info("fault {}: {}", undo_count_, description);
-  const Duration duration = random_.draw_log_duration(max_fault_duration_ / 100, max_fault_duration_);
-  schedule_while_active(duration, [this, number = undo_count_] { run_undo(number); });
+  if (!duration) duration = random_.draw_log_duration(max_fault_duration_ / 100, max_fault_duration_);
+  schedule_while_active(*duration, [this, number = undo_count_] { run_undo(number); });
 }
 
 void FaultInjector::run_undo(uint64_t number) {

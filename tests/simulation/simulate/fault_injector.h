@@ -47,8 +47,8 @@ class FaultInjector {
   void schedule_fault();
   FrameAction inspect_frame(const FrameInfo& info);
 
-  // Logs the fault, and calls `undo` after a random time or in end_faults.
-  void schedule_undo(const std::string& description, Callback undo);
+  // Logs the fault, and calls `undo` after `duration`, by default a random time, or in end_faults.
+  void schedule_undo(const std::string& description, Callback undo, std::optional<Duration> duration = {});
   void run_undo(uint64_t number);
   // Returns the node of the triggering frame if it is a candidate, and otherwise a random candidate.
   ServerId draw_server(const std::vector<ServerId>& candidates);
@@ -111,7 +111,8 @@ class FaultInjector {
   void replace_running_servers(GroupId group);
   void replace_disk(ServerId id);
 
-  void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links);
+  void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links,
+                   std::optional<Duration> duration = {});
   // Returns the servers, coordinators, gateways and witnesses.
   std::vector<Node*> list_nodes();
   // Also includes the clients and the metadata store.

@@ -9,11 +9,16 @@ namespace batchstore::simulation {
 using namespace std::chrono_literals;
 
 void FaultInjector::block_links(const std::string& description,
-                                std::vector<std::pair<std::string, std::string>> links) {
+                                std::vector<std::pair<std::string, std::string>> links,
+                                std::optional<Duration> duration) {
   for (const auto& [source, destination] : links) cluster_.world.links.block_link(source, destination);
-  schedule_undo(description, [this, links = std::move(links)] {
-    for (const auto& [source, destination] : links) cluster_.world.links.unblock_link(source, destination);
-  });
+  schedule_undo(
+      description,
+      [this, links = std::move(links)] {
+        for (const auto& [source, destination] : links)
+          cluster_.world.links.unblock_link(source, destination);
+      },
+      duration);
 }
 
 void FaultInjector::isolate_node() {

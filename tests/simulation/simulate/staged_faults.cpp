@@ -42,33 +42,37 @@ void FaultInjector::restart_leaders() {
   }
 }
 
-// A leader whose clock stops keeps only its clients and the witnesses. Those may be cut off from its
-// successor, at once or by a restart, after which they remember no successor.
+// A leader whose clock stops keeps only one client and the witnesses, and resumes after a takeover. The
+// witnesses may be cut off from its successor, at once or by a restart, after which they remember no
+// successor.
 void FaultInjector::isolate_leader_with_witnesses() {
   CoordinatorNode* leader = cluster_.find_leader(random_.draw_index(cluster_.config.group_count));
   if (leader == nullptr) return;
-  using HostPairs = std::vector<std::pair<std::string, std::string>>;
-  HostPairs leader_links{{leader->get_name(), std::string(kMetadataHost)}};
-  for (const ServerNode& server : cluster_.servers)
-    leader_links.emplace_back(server.get_name(), leader->get_name());
-  HostPairs successor_links;
-  HostPairs witness_links;
+  const std::string& client = cluster_.clients[random_.draw_index(cluster_.clients.size())].get_name();
+  std::vector<std::pair<std::string, std::string>> links{{leader->get_name(), std::string(kMetadataHost)}};
+  std::vector<std::pair<std::string, std::string>> witness_links;
+  for (const ServerNode& server : cluster_.servers) links.emplace_back(server.get_name(), leader->get_name());
+  for (const GatewayNode& gateway : cluster_.gateways) links.emplace_back(gateway.get_name(), client);
   for (const CoordinatorNode& other : cluster_.coordinators) {
     if (&other == leader) continue;
-    successor_links.emplace_back(other.get_name(), cluster_.clients.front().get_name());
+    links.emplace_back(other.get_name(), client);
     for (const WitnessNode& witness : cluster_.witnesses)
       witness_links.emplace_back(other.get_name(), witness.get_name());
   }
-  leader_links.insert(leader_links.end(), successor_links.begin(), successor_links.end());
-  block_links("isolate " + leader->get_name() + " with the witnesses", std::move(leader_links));
-  schedule_undo("pause " + leader->get_name(), [leader] { leader->resume(); });
+  const Duration lease = cluster_.config.timing.lease_duration;
+  const Duration pause = random_.draw_duration(lease, 4 * lease);
+  block_links("isolate " + leader->get_name() + " with the witnesses", std::move(links), pause + lease);
+  schedule_undo(
+      "pause " + leader->get_name(), [leader] { leader->resume(); }, pause);
   leader->pause_with_clock();
-  schedule_while_active(random_.draw_log_duration(1ms, max_fault_duration_), [this, witness_links] {
-    block_links("cut the other coordinators off from the witnesses", witness_links);
-    if (random_.draw_boolean(0.5)) return;
-    std::ranges::for_each(cluster_.witnesses, &Node::crash);
-    std::ranges::for_each(cluster_.witnesses, &Node::start);
-  });
+  if (random_.draw_boolean(0.4)) return;
+  schedule_while_active(
+      random_.draw_element({Duration{}, pause}), [this, witness_links, duration = pause + lease] {
+        block_links("cut the other coordinators off from the witnesses", witness_links, duration);
+        if (random_.draw_boolean(0.5)) return;
+        std::ranges::for_each(cluster_.witnesses, &Node::crash);
+        std::ranges::for_each(cluster_.witnesses, &Node::start);
+      });
 }
 
 // For the rest of the phase, only part 0 of an import, which the first client runs, reaches one server.
