@@ -4,15 +4,17 @@
 
 #include "client/read/group_reader.h"
 #include "common/check.h"
-#include "config/read_budget.h"
 
 namespace batchstore::client {
 namespace {
 
 // A plan has up to the rows that its group serves in this time.
-constexpr size_t kSmallPlanQuanta = 2;
+constexpr size_t kSmallPlanQuanta = 37;  // The longest job that the leader admits within the latency bound.
+constexpr size_t kBackgroundPlanQuanta = 2;
 constexpr size_t kBulkPlanQuanta = 128;
-constexpr size_t kMinSmallPlanRows = 64;
+constexpr size_t kMinPlanRows = 64;
+// The window of small lookups starts at twice the rows of this time.
+constexpr size_t kSmallWindowQuanta = 2;
 // These keep the replies within the servers' send queues, and small rows within their read queues.
 constexpr size_t kWindowBytesPerServer = kMaxQueuedReplyBytes / 8;
 constexpr size_t kMaxWindowBytes = size_t{64} << 20U;
@@ -41,20 +43,32 @@ size_t FlowController::get_max_rows(const ReadOptions& options) {
          std::max(options.reply_bytes, kMinRowCost);
 }
 
+ReadBudget FlowController::get_budget(const ReadOptions& options) const {
+  return {compute_round_duration(config_.get_read_budget(options.table->spec.pool)), config_.limits};
+}
+
+size_t FlowController::count_served_rows(const ReadOptions& options, size_t quantum_count) const {
+  const ReadBudget budget = get_budget(options);
+  const size_t server_count = options.table->layout->get_parameters().position_count;
+  return budget.is_limited() ? budget.quantum_rounds * std::max(quantum_count * server_count, kMinPlanRows)
+                             : SIZE_MAX;
+}
+
 size_t FlowController::get_plan_rows(const ReadOptions& options, Lane lane) const {
   const size_t max_rows = std::min(get_max_rows(options) / 2, kMaxPlanItems);
-  const ReadBudget budget(compute_round_duration(config_.get_read_budget(options.table->spec.pool)),
-                          config_.limits);
-  if (!budget.is_limited()) return lane == Lane::kSmall ? std::min(max_rows, kMaxSmallLookupRows) : max_rows;
-  const size_t server_count = options.table->layout->get_parameters().position_count;
-  const size_t small_rows = budget.quantum_rounds * std::clamp(kSmallPlanQuanta * server_count,
-                                                               kMinSmallPlanRows, kMaxSmallLookupRows);
-  const size_t bulk_rows =
-      options.is_background ? small_rows : kBulkPlanQuanta * budget.quantum_rounds * server_count;
+  const ReadBudget budget = get_budget(options);
+  if (!budget.is_limited()) {
+    const size_t server_count = options.table->layout->get_parameters().position_count;
+    return std::min({max_rows, lane == Lane::kSmall ? kMaxSmallLookupRows : kMaxPlanItems,
+                     budget.queued_reads * server_count});
+  }
+  const size_t small_rows = std::min(count_served_rows(options, kSmallPlanQuanta), kMaxSmallLookupRows);
+  const size_t bulk_rows = options.is_background ? std::min(count_served_rows(options, kBackgroundPlanQuanta),
+                                                            budget.quantum_rounds * kMaxSmallLookupRows)
+                                                 : count_served_rows(options, kBulkPlanQuanta);
   // A row takes at most one read from each server, so such a plan fits an empty queue.
-  return std::min<size_t>(
-      lane == Lane::kSmall ? std::min(small_rows, kMaxSmallLookupRows) : std::min(bulk_rows, max_rows),
-      budget.queued_reads);
+  return std::min<size_t>(lane == Lane::kSmall ? small_rows : std::min(bulk_rows, max_rows),
+                          budget.queued_reads);
 }
 
 // A small lookup needs one plan in each group.
@@ -74,8 +88,12 @@ void FlowController::add_call(Entry& call) {
   call.class_index = call.options.is_background ? kSizeClassCount : size_index;
   SizeClass& size_class = size_classes_[call.class_index];
   const size_t plan_rows = get_plan_rows(call.options, lane);
-  while (size_class.flows.size() < call.parts.size())
-    size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxSmallLookupRows << (3 * size_index)));
+  while (size_class.flows.size() < call.parts.size()) {
+    const size_t max_rows =
+        lane == Lane::kSmall ? count_served_rows(call.options, kSmallWindowQuanta) : SIZE_MAX;
+    size_class.flows.emplace_back(2 *
+                                  std::min({plan_rows, max_rows, kMaxSmallLookupRows << (3 * size_index)}));
+  }
   size_t plan_count = 1;
   for (const ReadPart& part : call.parts)
     plan_count = std::max(plan_count, (part.targets.size() + plan_rows - 1) / plan_rows);
@@ -103,11 +121,19 @@ void FlowController::record_grants(const ReadPart& granted_part) {
     part.progress.has_grants = true;
     if (!part.batches.empty()) readers_[part.group]->repeat_refused_plans(part);
   }
+  schedule_steps();
 }
 
 void FlowController::schedule_steps() {
   if (!timer_->is_set() && std::ranges::any_of(size_classes_, &SizeClass::has_calls))
     timer_->set_deadline(Duration{});
+}
+
+// A refused plan reserves the cost of its whole lookup in the leader's queue, so a lookup has only one at
+// first.
+bool FlowController::awaits_admission(const ReadPart& part) const {
+  return part.lane == Lane::kBulk && !part.options->is_background && !part.progress.has_grants &&
+         !part.batches.empty() && get_budget(*part.options).is_limited();
 }
 
 // A call that overtakes another may fill only half of a window, so it cannot starve one that needs more
@@ -119,7 +145,7 @@ const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_ove
     const CongestionWindow& window = part.flow->get_window();
     // Rows in a backoff count against their own call only.
     const size_t open_rows = std::max(window.get_open_cost(), part.admitted_count - part.done_count);
-    if (!readers_[part.group]->has_route() || part.flow->has_queued_plans() ||
+    if (!readers_[part.group]->has_route() || part.flow->has_queued_plans() || awaits_admission(part) ||
         open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows)) {
       return &part;
     }

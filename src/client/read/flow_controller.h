@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "client/read/read_part.h"
+#include "config/read_budget.h"
 
 namespace batchstore::client {
 
@@ -60,7 +61,11 @@ class FlowController {
   static constexpr size_t kSizeClassCount = 4;
 
   static size_t get_max_rows(const ReadOptions& options);
+  ReadBudget get_budget(const ReadOptions& options) const;
+  // Returns the rows that a group serves in `quantum_count` quanta, or SIZE_MAX without a read budget.
+  size_t count_served_rows(const ReadOptions& options, size_t quantum_count) const;
   Lane choose_lane(const Entry& call) const;
+  bool awaits_admission(const ReadPart& part) const;
   // Takes all the steps that the windows allow. Returns whether the call has none left.
   bool advance_call(Entry& call, bool is_overtaking);
   void advance_class(SizeClass& size_class);

@@ -108,11 +108,25 @@ TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   // The leader plans within the queue's capacity, so only reads that accumulate can overflow it.
   server.pause();
   const PendingCall read = start_read(list_first_rows(1000));
-  start_read(list_first_rows(1000), /*client=*/1);
+  // Lookups of different size classes have separate windows.
+  for (const size_t row_count : {200, 1000}) start_read(list_first_rows(row_count), /*client=*/1);
   run_for(60ms);
   server.resume();
   EXPECT_EQ(measure_peak(read, [&] { return server.get_status().queued_reads; }), 4);
   EXPECT_GT(server.get_status().busy_replies, 0);
+}
+
+// Each retry of a longer plan would read only one queue's worth, after a longer backoff.
+TEST_F(UnboundedState, PlansWithoutAReadBudgetFitShortReadQueues) {
+  start_cluster({.code = "replica3", .limits = {.queued_reads = 4, .symbol_cache_bytes = 0}},
+                {.cache_bytes = 0});
+  const std::vector<int64_t> ids = list_first_rows(1000);
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
+  run_for(5s);
+  for (ServerNode& server : cluster_->servers) server.get_disk().get_behavior().cache_miss_probability = 1;
+  const Duration start_time = cluster_->world.events.get_time();
+  EXPECT_EQ(wait_for_call(start_read(ids)), ErrorCode::kOk);
+  EXPECT_LT(cluster_->world.events.get_time() - start_time, 1s);
 }
 
 // A refused read wastes its round, and the tokens of the rest of its recovery set.

@@ -125,9 +125,10 @@ TEST_F(LargeLookup, SendsTheReadsOfParallelPlansOnTheStream) {
   network_.datagram_capacity = 1452;
   start_client({.cache_bytes = 0}, 500);
   start_lookup(make_id_range(7 * 128 + 1));
-  const auto plans = network_.take_messages<PlanRequest>();
-  ASSERT_EQ(plans.at(1).message.items.size(), 1);
-  EXPECT_FALSE(answer_plan(plans[1]).at(0).message.is_datagram);
+  answer_plan(take_message<PlanRequest>());
+  const auto last_plan = take_message<PlanRequest>();
+  ASSERT_EQ(last_plan.message.items.size(), 1);
+  EXPECT_FALSE(answer_plan(last_plan).at(0).message.is_datagram);
 }
 
 TEST_F(DatagramRead, IsHedgedWithDatagramsUntilItsServerIsLateTwice) {

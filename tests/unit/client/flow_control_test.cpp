@@ -93,23 +93,23 @@ TEST_F(FlowControl, SlowFirstPlanDoesNotDelayTheDetectionOfALoss) {
 TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheCache) {
   constexpr size_t kSharedRowsPerPlan = kPlanRows / 2;
   std::vector<int64_t> waiter_ids;
+  std::vector<Sent<ReadRequest>> reads;
   int64_t first_id = 0;
   for (const int64_t id_count : {3000, 17000}) {
     std::vector<int64_t> ids(id_count);
     std::iota(ids.begin(), ids.end(), std::exchange(first_id, first_id + id_count));
     start_lookup(ids);
+    for (int index = 0; index < 2; ++index)
+      std::ranges::copy(answer_plan(take_message<PlanRequest>()), std::back_inserter(reads));
     for (const size_t offset : {size_t{0}, kPlanRows})
       std::ranges::copy(std::span(ids).subspan(offset, kSharedRowsPerPlan), std::back_inserter(waiter_ids));
   }
   waiter_ids.push_back(first_id);
   start_lookup(waiter_ids);
-  std::vector<Sent<ReadRequest>> reads;
-  for (const auto& plan : network_.take_messages<PlanRequest>()) {
-    if (plan.message.items.empty()) {
-      refuse_plan(plan, ReplyCode::kBusy);  // Validates the waiter's rows, but does not grow its window.
-    } else {
-      std::ranges::copy(answer_plan(plan), std::back_inserter(reads));
-    }
+  for (int index = 0; index < 2; ++index) {
+    const auto plan = take_message<PlanRequest>();
+    ASSERT_TRUE(plan.message.items.empty());
+    refuse_plan(plan, ReplyCode::kBusy);  // Validates the waiter's rows, but does not grow its window.
   }
   run_for(200us);
   std::ranges::copy(network_.take_messages<ReadRequest>(), std::back_inserter(reads));
@@ -135,6 +135,22 @@ TEST_F(FlowControl, ABulkLookupKeepsItsOnePlanAfterRefusalsAndHoldsBackTheNext) 
   }
   answer_plan(take_message<PlanRequest>());
   EXPECT_EQ(take_message<PlanRequest>().message.items.size(), 700);
+}
+
+TEST_F(FlowControl, ABulkLookupRequestsOnePlanUntilItHasGrants) {
+  start_lookup(make_id_range(4 * kPlanRows));
+  const auto plans = network_.take_messages<PlanRequest>();
+  ASSERT_EQ(plans.size(), 1);
+  EXPECT_EQ(plans[0].message.progress.plan_count, 4);
+  answer_plan(plans[0]);
+  EXPECT_TRUE(take_message<PlanRequest>(1ms).message.progress.has_grants);
+}
+
+TEST_F(FlowControl, ALookupOf256RowsIsSmallOnSevenServers) {
+  start_lookup(make_id_range(kMaxSmallLookupRows));
+  const auto plan = take_message<PlanRequest>();
+  EXPECT_FALSE(plan.message.is_bulk);
+  EXPECT_EQ(plan.message.items.size(), kMaxSmallLookupRows);
 }
 
 TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {
