@@ -90,7 +90,7 @@ def test_a_local_cluster_without_witnesses_serves_and_gets_one(start_cluster, co
     remove_witnesses(cluster)
     cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
     assert_table_equals(cluster.cluster_file, rows)
-    assert "cluster add-witnesses" in cluster.run_command("status").stdout
+    assert "cluster add-witnesses" in cluster.run_command("status", check=False).stdout
 
     if command == "up":
         cluster.run_command("up")
