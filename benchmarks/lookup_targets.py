@@ -33,6 +33,7 @@ class Case:
 CASES = {
     "slice-closed": Case(49, 100_000, (CLOSED_LOOP,)),
     "slice-3M": Case(49, 100_000, (f"{OPEN_LOOP} 3000000",)),
+    "slice-9M": Case(49, 100_000, (f"{OPEN_LOOP} 9000000",)),
     "slice-15M": Case(49, 100_000, (f"{OPEN_LOOP} 15000000",)),
     "slice-mixed": Case(49, 100_000, (CLOSED_LOOP, BESIDE)),
     "slice-5k": Case(49, 5000, (CLOSED_LOOP,)),

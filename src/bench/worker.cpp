@@ -18,6 +18,9 @@ constexpr size_t kMaxCallsInFlight = 1024;
 constexpr size_t kMinCallsInFlight = 2;
 constexpr size_t kBufferBytesOfAllWorkers = size_t{1} << 31U;
 constexpr size_t kMaxBufferBytesPerWorker = size_t{128} << 20U;
+// A lookup fails without starting if only this fraction of its timeout remains. Under overload, the worker's
+// queue would otherwise start every lookup just before its deadline, and none would complete.
+constexpr int kMinTimeoutDivisor = 5;
 // Bounds the delay until a worker notices an abort, or replaces a failed call of a closed loop.
 constexpr Duration kMaxSleep = std::chrono::milliseconds(100);
 
@@ -157,9 +160,10 @@ void Worker::start_call(Call& call) {
   call.versions.assign(ids.size(), 0);
   call.minimum_versions.resize(ids.size());
   const Duration timeout = call.request.time + context_.options.client.timeout - get_phase_time();
-  if (timeout <= Duration{}) {
-    return finish_call(call,
-                       {ErrorCode::kTimeout, "--timeout passed before the worker could start the call"});
+  const bool is_lookup = call.stream->kind != RequestKind::kWrite;
+  if (timeout <= (is_lookup ? context_.options.client.timeout / kMinTimeoutDivisor : Duration{})) {
+    return finish_call(call, {ErrorCode::kTimeout,
+                              "all or most of --timeout passed before the worker could start the call"});
   }
   // One large call of a trace must not leave a large buffer in every Call that it passes through.
   if (call.rows.size() > std::max<size_t>(4 * ids.size(), phase_.load.batch_size) * row_bytes) {
