@@ -27,16 +27,21 @@ void send_probe(PeerLink& link, ServerId primary) {
 void RelaySelector::record_failure(ServerId server, Duration now) {
   const PeerLink& link = servers_.get_server_link(server);
   Outage& outage = outages_[server];
-  // A silent link fails only after seconds.
-  if (link.get_failure_count() <= 1)
-    outage.first_failure_time =
-        absl::IsDeadlineExceeded(link.get_last_error()) ? now - kMinOutageDuration : now;
   outage.last_failure_time = now;
+  if (link.get_failure_count() > 1) return;
+  outage.first_failure_time = now;
+  const auto wait = stream_wait_times_.find(server);
+  if (wait != stream_wait_times_.end() && wait->second <= shared_silence_time_) {
+    stream_wait_times_.erase(wait);  // The next connection gets the whole timeout.
+  } else if (absl::IsDeadlineExceeded(link.get_last_error())) {
+    outage.first_failure_time -= kMinOutageDuration;  // A silent link fails only after seconds.
+  }
 }
 
 bool RelaySelector::is_stream_silent(ServerId server, Duration now) const {
   const auto entry = stream_wait_times_.find(server);
-  return entry != stream_wait_times_.end() && now - entry->second >= kStreamSilenceTimeout;
+  return entry != stream_wait_times_.end() &&
+         now - std::max(entry->second, shared_silence_time_) >= kStreamSilenceTimeout;
 }
 
 ServerId RelaySelector::choose_server(ServerId primary, uint32_t retry_count, Duration now) {
@@ -53,7 +58,10 @@ ServerId RelaySelector::choose_server(ServerId primary, uint32_t retry_count, Du
         servers_.get_server_link(member.server).get_failure_count() == 0 && !is_late)
       relays.push_back(member.server);
   }
-  if (relays.empty()) return primary;
+  if (relays.empty()) {
+    shared_silence_time_ = now;
+    return primary;
+  }
   if (link.open() && std::exchange(outage.probed_connection, link.get_connection()) != link.get_connection())
     send_probe(link, primary);
   return relays[(primary + retry_count) % relays.size()];

@@ -32,6 +32,10 @@ class RelaySelector {
   ServerPool& servers_;
   absl::btree_map<ServerId, Outage> outages_;              // The last of each link.
   absl::btree_map<ServerId, Duration> stream_wait_times_;  // Since when a reply has been expected.
+  // When no relay was last available either. The cause is then probably the client's own link, so a silence
+  // up to this time does not count against a primary. Otherwise the first stream to recover would get all
+  // writes.
+  Duration shared_silence_time_ = Duration::min();
 };
 
 }  // namespace batchstore::client

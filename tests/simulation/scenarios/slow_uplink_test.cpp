@@ -38,7 +38,16 @@ class SlowUplink : public Scenario {
 
 TEST_F(SlowUplink, APutCompletes) { EXPECT_EQ(put_rows(), ErrorCode::kOk); }
 
-// Expected to fail. See the README's known issues.
+// The seed decides the order in which the silent connections fail, and so which server answers first.
+class SlowUplinkSeeds : public SlowUplink, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowUplinkSeeds, testing::Range<uint64_t>(2, 13));
+
+TEST_P(SlowUplinkSeeds, APutCompletes) {
+  seed_ = GetParam();
+  EXPECT_EQ(put_rows(), ErrorCode::kOk);
+}
+
+// Expected to fail. See docs/known-issues.md.
 TEST_F(SlowUplink, NoRowIsSentTwice) {
   EXPECT_EQ(put_rows(), ErrorCode::kOk);
   const uint64_t retry_count = cluster_->clients[0].get_core().get_statistics().write_retries;
