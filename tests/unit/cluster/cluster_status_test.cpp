@@ -70,14 +70,15 @@ TEST_F(ClusterStatusTest, MissingSymbolsFailItOnlyIfARowIsUndecodable) {
   EXPECT_TRUE(absl::IsUnavailable(check_cluster_serving(derive_status())));
 }
 
-TEST_F(ClusterStatusTest, TheReadBudgetIgnoresServersThatReportNone) {
+TEST_F(ClusterStatusTest, TheReadBudgetIsTheOneThatAServerEnforces) {
   config.read_budget = 5000;
   const auto get_read_budget = [&] {
     return convert_status_to_json(config, make_pool_layouts(config).value(), derive_status())["read_budget"]
         .get<uint32_t>();
   };
+  for (ServerStatus& server : servers) server.read_budget = 5000;
   EXPECT_EQ(get_read_budget(), 5000);
-  servers[1].server_count = 16;
+  servers[1].read_budget = 0;
   EXPECT_EQ(get_read_budget(), 0);
 }
 
