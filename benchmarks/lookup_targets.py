@@ -90,7 +90,7 @@ def main() -> None:
     parser.add_argument("executable")
     parser.add_argument("prefixes", nargs="*", default=[""], help=f"of these cases: {', '.join(CASES)}")
     parser.add_argument("--warm", action="store_true", help="let the clients connect before the measurement")
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     cases = {name: case for name, case in CASES.items() if name.startswith(tuple(options.prefixes))}
     for server_count in sorted({case.server_count for case in cases.values()}):
         with (

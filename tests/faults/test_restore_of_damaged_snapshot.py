@@ -30,7 +30,7 @@ def test_snapshot_with_unreadable_rows_is_not_restored(start_cluster):
 
     with batchstore.connect(cluster.cluster_file, timeout=10) as client:
         with pytest.raises(
-            batchstore.Error, match="nothing was restored.*'checkpoint' of table 'items'.*under repair"
+            batchstore.Error, match=r"nothing was restored.*'checkpoint' of table 'items'.*under repair"
         ):
             client.open_table("items").restore_snapshot("checkpoint")
         assert_array_equal(client.open_table("items").get([0]), new_rows)

@@ -87,7 +87,8 @@ TEST_P(MixedLookupSizes, KeepTheGoodputUnderOverload) {
   run_for(kTimeout);
 }
 
-// A known issue: large lookups get only a quarter of the tokens, although one lookup of every client takes 3 s.
+// A known issue: large lookups get only a quarter of the tokens, although one lookup of every client takes 3
+// s.
 using ManySmallLookups = Scenario;
 TEST_F(ManySmallLookups, LetLargeOnesFinish) {
   constexpr size_t kLargeClientCount = 4;
