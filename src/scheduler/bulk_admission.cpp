@@ -74,9 +74,10 @@ bool BulkAdmission::must_wait(const PlanJob& job) const {
 }
 
 uint32_t BulkAdmission::get_offset_limit(const PlanJob& job) const {
-  // A request takes at most one round of each position.
-  const uint32_t limit =
-      Calendar::kMaxWaitQuanta * quantum_rounds_ + static_cast<uint32_t>(job.requests.size());
+  // A request takes at most one round of each position, so any job fits an empty queue.
+  const auto request_count = static_cast<uint32_t>(job.requests.size());
+  const uint32_t limit = std::min(Calendar::kMaxWaitQuanta * quantum_rounds_ + request_count,
+                                  std::max(job.queue_capacity, request_count));
   return std::min(limit, get_last_useful_wait(job, quantum_rounds_));
 }
 

@@ -145,7 +145,11 @@ const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_ove
     const CongestionWindow& window = part.flow->get_window();
     // Rows in a backoff count against their own call only.
     const size_t open_rows = std::max(window.get_open_cost(), part.admitted_count - part.done_count);
-    if (!readers_[part.group]->has_route() || part.flow->has_queued_plans() || awaits_admission(part) ||
+    // Every client may have one full plan's rows in the leader's queue, whatever the size of its lookups.
+    const size_t queued_rows = part.flow->count_queued_rows();
+    const bool is_queue_full = queued_rows != 0 && queued_rows + part.targets.size() - part.admitted_count >
+                                                       get_plan_rows(call.options, part.lane);
+    if (!readers_[part.group]->has_route() || is_queue_full || awaits_admission(part) ||
         open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows)) {
       return &part;
     }

@@ -17,12 +17,12 @@ void ReadBatch::assign_part(BatchId id, ReadPart& part, const RetryState& retry)
   retry_ = retry;
 }
 
-void ReadBatch::set_appointment(bool has_appointment) {
-  get_flow().count_queued_plans(int{has_appointment} - int{std::exchange(has_appointment_, has_appointment)});
+void ReadBatch::set_queued_rows(size_t row_count) {
+  get_flow().replace_queued_rows(std::exchange(queued_row_count_, row_count), row_count);
 }
 
 void ReadBatch::clear() {
-  set_appointment(false);
+  set_queued_rows(0);
   get_flow().get_window().remove_open_cost(std::exchange(window_row_count_, 0));
   get_options().phase_timer->set_wait(wait_, Wait::kNone);
   phase_ = Phase::kDelayed;
@@ -46,8 +46,9 @@ void ReadBatch::update_window() {
   CongestionWindow& window = get_flow().get_window();
   window.remove_open_cost(std::exchange(window_row_count_, row_count));
   window.add_open_cost(row_count);
-  set_appointment(part_->lane == Lane::kBulk && phase_ != Phase::kReading && retry_.refusal_count != 0 &&
-                  retry_.cause == RetryCause::kBusy);
+  const bool has_appointment = part_->lane == Lane::kBulk && phase_ != Phase::kReading &&
+                               retry_.refusal_count != 0 && retry_.cause == RetryCause::kBusy;
+  set_queued_rows(has_appointment ? row_count : 0);
   get_options().phase_timer->set_wait(wait_, get_wait());
 }
 

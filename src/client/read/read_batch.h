@@ -131,7 +131,7 @@ class ReadBatch {
   std::vector<BatchId> successors;  // The batches that collect its failed attempts.
 
  private:
-  void set_appointment(bool has_appointment);
+  void set_queued_rows(size_t row_count);
 
   Wait get_wait() const;
 
@@ -142,7 +142,7 @@ class ReadBatch {
   Wait wait_ = Wait::kNone;
   bool excludes_suspects_ = false;
   bool is_unconfirmed_ = false;
-  bool has_appointment_ = false;  // As counted by ReadFlow::count_queued_plans.
+  size_t queued_row_count_ = 0;  // As counted by ReadFlow::count_queued_rows.
   RetryState retry_;
   size_t open_count_ = 0;
   size_t window_row_count_ = 0;

@@ -27,9 +27,10 @@ class ReadFlow {
   // Its costs are rows.
   CongestionWindow& get_window() { return window_; }
 
-  // A bulk plan that the leader has refused has an appointment in its queue. No other starts meanwhile.
-  void count_queued_plans(int change) { queued_plan_count_ += change; }
-  bool has_queued_plans() const { return queued_plan_count_ != 0; }
+  // A bulk plan that the leader has refused has an appointment in its queue. These count the rows of such
+  // plans.
+  void replace_queued_rows(size_t old_count, size_t new_count) { queued_row_count_ += new_count - old_count; }
+  size_t count_queued_rows() const { return queued_row_count_; }
 
   struct PlanSample {
     Duration latency{};
@@ -67,7 +68,7 @@ class ReadFlow {
   BaseLatency read_base_;
   Duration polling_period_{};
   bool is_urgent_ = false;  // A deferred read would miss its round.
-  int queued_plan_count_ = 0;
+  size_t queued_row_count_ = 0;
   Duration read_quantile_{};  // 0 before the first plan.
   Duration plan_delay_mean_{};
   Duration batch_mean_{};

@@ -153,6 +153,15 @@ TEST_F(FlowControl, ALookupOf256RowsIsSmallOnSevenServers) {
   EXPECT_EQ(plan.message.items.size(), kMaxSmallLookupRows);
 }
 
+TEST_F(FlowControl, RefusedBulkLookupsQueueUpToTheRowsOfOnePlan) {
+  for (const size_t expected_plan_count : {1, 1, 0}) {
+    start_lookup(make_id_range(300));
+    const auto plans = network_.take_messages<PlanRequest>();
+    ASSERT_EQ(plans.size(), expected_plan_count);
+    for (const auto& plan : plans) refuse_plan(plan, ReplyCode::kBusy, 100);
+  }
+}
+
 TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {
   const PendingCall& call = start_lookup(make_id_range(20'000));
   for (const auto& plan : network_.take_messages<PlanRequest>()) refuse_plan(plan, ReplyCode::kBusy, 100);

@@ -127,6 +127,17 @@ TEST_P(BulkLaneTest, TheLargestJobFitsOnOnePosition) {
   EXPECT_EQ(job.wait_rounds, kMaxPlanItems - 1);
 }
 
+TEST_P(BulkLaneTest, OneHotRowDoesNotOverflowItsServersQueues) {
+  constexpr uint32_t kQueueCapacity = 1000;
+  CheckedScheduler scheduler("replica3", 72, {.quantum_rounds = GetParam()});
+  std::vector jobs(4, PlanJob{.requests = std::vector(kQueueCapacity, scheduler.draw_request()),
+                              .lane = Lane::kBulk,
+                              .queue_capacity = kQueueCapacity});
+  scheduler.plan_round(0, jobs);
+  EXPECT_TRUE(is_admitted(jobs[0]));
+  EXPECT_LE(get_last_offset(jobs), kQueueCapacity);
+}
+
 // Every taken round is checked for reuse, and every backlog against the taken rounds.
 TEST_P(BulkLaneTest, SharesNoRoundWithSmallReadsOrMaintenance) {
   Round round = 0;
