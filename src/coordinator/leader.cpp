@@ -48,10 +48,10 @@ void Leader::step_down() {
 }
 
 WitnessLinks::Handlers Leader::make_witness_handlers() {
-  return {.on_fence_reply =
-              [this](WitnessIndex witness, bool has_session) {
+  return {.on_fence_accepted =
+              [this](WitnessIndex witness) {
                 group_.quorum.record_witness_fence(witness);
-                if (has_session) group_.quorum.begin_witness_session(witness, confirmer_.get_next_sequence());
+                group_.quorum.begin_witness_session(witness, confirmer_.get_next_sequence());
                 event_timer_->set_deadline({});
               },
           .on_probe_reply =

@@ -25,7 +25,7 @@ class TermQuorum {
   // The position was in this term after the probe `sequence` had been sent.
   void record_reply(Position position, uint64_t sequence);
 
-  // The witness has answered a fence that was sent after has_fenced_positions.
+  // The witness has accepted a fence that was sent after has_fenced_positions.
   void record_witness_fence(WitnessIndex witness) { fenced_witnesses_.insert(witness); }
   // No probe or heartbeat from `first_sequence` on has been sent yet.
   void begin_witness_session(WitnessIndex witness, uint64_t first_sequence);

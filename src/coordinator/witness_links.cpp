@@ -90,10 +90,11 @@ WitnessSet WitnessLinks::select_responsive(const WitnessSet& witnesses, Duration
 }
 
 void WitnessLinks::handle_fence_reply(WitnessIndex witness, const WitnessFenceReply& reply) {
-  links_[witness].has_session = reply.has_session;
+  // If the cluster has gone back in time, the later term can be the predecessor's.
+  if (!reply.has_session) return close_link(witness, "it has a session of a later term");
+  links_[witness].has_session = true;
   links_[witness].silent_check_count = 0;
-  if (!reply.has_session) close_link(witness, "it has a session of a later term");
-  handlers_.on_fence_reply(witness, reply.has_session);
+  handlers_.on_fence_accepted(witness);
 }
 
 void WitnessLinks::handle_probe_reply(WitnessIndex witness, const TermProbe& probe) {

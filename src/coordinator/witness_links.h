@@ -10,7 +10,7 @@ namespace batchstore {
 class WitnessLinks final : private NetworkHandler {
  public:
   struct Handlers {
-    absl::AnyInvocable<void(WitnessIndex, bool has_session)> on_fence_reply;
+    absl::AnyInvocable<void(WitnessIndex)> on_fence_accepted;
     absl::AnyInvocable<void(WitnessIndex, uint64_t sequence)> on_probe_reply;
     absl::AnyInvocable<void(WitnessIndex)> on_link_closed;
   };

@@ -15,7 +15,6 @@ struct WitnessFence {
   BATCHSTORE_FIELDS(group, term)
 };
 
-// With either result, the witness has no session of an earlier term of the group.
 struct WitnessFenceReply {
   static constexpr MessageType kType = MessageType::kWitnessFenceReply;
   bool has_session = false;

@@ -21,7 +21,7 @@ class Witness final : public NetworkHandler {
 
  private:
   // It ends with its connection. No term outlives it, so a cluster that goes back in time needs no restart of
-  // its witnesses.
+  // its witnesses once its earlier leaders have ended.
   struct Session {
     ConnectionId connection = 0;
     Epoch term = 0;

@@ -11,6 +11,7 @@
  * - VIEW_CHANGES: How many views add the witnesses, remove them or replace a server (0). Each write stays in
  *   doubt for any time.
  * - REPLACED_WITNESS: Witness 0 gets a new address, and its earlier process keeps running.
+ * - ROLLBACK: etcd and the servers go back in time, so the first leader's term is later than its successors'.
  * - SERVER_WITNESSES: The first leader is of an earlier release. Its view has no witness processes, and two of the
  *   first three of five positions confirm its term. */
 
@@ -30,6 +31,7 @@
 #define IGNORE_REPLACED 12        /* The fence of a moved witness deposes no leader until a term has opened without it. */
 #define FENCE_SERVER_WITNESSES 13 /* A successor fences a majority of the server witnesses that the view names. */
 #define WITNESSES_IN_VIEW 14      /* Witnesses confirm only once the stored view has them. */
+#define ACCEPTED_FENCE 15         /* A witness that keeps the session of a later term does not count as fenced. */
 
 #ifndef TERMS
 #define TERMS 2
@@ -109,6 +111,11 @@ hidden byte t, is_read_fresh;
 
 #define LEADER leaders[term]
 #define WITNESS_TERM(witness) witness_terms[(witness == 0 && LEADER.has_new_address -> WITNESS_COUNT : witness)]
+#ifdef ROLLBACK
+#define SENT_TERM (term == 1 -> TERMS + 1 : term)
+#else
+#define SENT_TERM term
+#endif
 #define IS_RELEASED_LEADER (term == 1 && FIRST_SERVER_WITNESSES != 0)
 #define GET_COUNTED(replies) ((replies) & ~(HAS_RULE(DROP_REPLACED_SERVER) -> LEADER.replaced : 0))
 /* A replaced server stays in the session of the leader that has not yet learned of the replacement. */
@@ -131,18 +138,20 @@ inline fence_server(position) {
   }
 }
 
-/* On a new connection. A witness that keeps the session of a later term has none of an earlier one either. */
+/* On a new connection. */
 inline fence_witness(witness) {
   d_step {
     LEADER.phase != STANDBY && !IS_RELEASED_LEADER && REQUIRE(FENCE_IN_ORDER, HAS_FENCED_POSITIONS) &&
-        WITNESS_TERM(witness) != term ->
-    IF(LEADER.phase == FENCING) INSERT(LEADER.fenced_witnesses, witness) END;
-    RAISE_TO(WITNESS_TERM(witness), term);
+        WITNESS_TERM(witness) != SENT_TERM ->
+    RAISE_TO(WITNESS_TERM(witness), SENT_TERM);
+    IF(LEADER.phase == FENCING && REQUIRE(ACCEPTED_FENCE, WITNESS_TERM(witness) == SENT_TERM))
+      INSERT(LEADER.fenced_witnesses, witness)
+    END;
     ERASE(LEADER.sessions, witness);
     ERASE(LEADER.probed_sessions, witness);
     ERASE(LEADER.valid_sessions, witness);
     ERASE(LEADER.witness_confirmations, witness);
-    IF(term == CHECKED_TERM && WITNESS_TERM(witness) == term) INSERT(LEADER.sessions, witness) END
+    IF(term == CHECKED_TERM && WITNESS_TERM(witness) == SENT_TERM) INSERT(LEADER.sessions, witness) END
   }
 }
 
@@ -175,7 +184,7 @@ inline confirm_at_server(position) {
 
 inline confirm_at_witness(witness) {
   d_step {
-    CONTAINS(LEADER.sessions, witness) && REQUIRE(ONE_SESSION, WITNESS_TERM(witness) == term) &&
+    CONTAINS(LEADER.sessions, witness) && REQUIRE(ONE_SESSION, WITNESS_TERM(witness) == SENT_TERM) &&
         REQUIRE(FRESH_REPLIES, LEADER.has_stale_request) ->
     INSERT(LEADER.witness_confirmations, witness)
   }

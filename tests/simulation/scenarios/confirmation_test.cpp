@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/catalog_messages.h"
+#include "simulation/scenarios/cold_copy.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -204,6 +205,39 @@ TEST_F(Confirmation, AReplacedWitnessDeposesNoLeader) {
   cluster_->world.links.heal_partitions();
   write_row(WriteKind::kPut, kRow, 1);
   leader_->restart_with_config(config);
+}
+
+// The witnesses keep running while the servers and etcd go back to before the paused leader's term.
+TEST_F(Confirmation, ALeaderOfADiscardedHistoryConfirmsNoLookup) {
+  run_for(3s);
+  const std::vector<DiskSnapshot> disks = copy_disks(*cluster_);
+  const auto entries = cluster_->world.metadata.entries;
+  for (int count = 0; count < 3; ++count) {
+    leader_->crash();
+    write_row(WriteKind::kPut, kRow + 1, 1);
+    std::exchange(leader_, cluster_->find_leader(0))->start();
+    wait_until([&] { return leader_->get_status().valid_witness_count == 3; });
+  }
+  for (int count = 0; count < 20; ++count) read_row(kRow);
+  isolate_leader();
+  std::ranges::for_each(cluster_->servers, &Node::crash);
+  get_standby().erase_log_stamps();
+  run_for(1s);
+  for (size_t id = 0; id < disks.size(); ++id) cluster_->servers[id].get_disk().restore_snapshot(disks[id]);
+  cluster_->world.metadata.entries = entries;
+  table_->get_row(kRow + 1).operations.clear();
+  std::ranges::for_each(cluster_->servers, &Node::start);
+  get_standby().start();
+
+  const PendingCall write = start_write(WriteKind::kPut, {kRow}, 1);
+  run_for(5s);
+  EXPECT_TRUE(get_standby().get_status().awaits_witnesses);
+  std::ranges::for_each(cluster_->witnesses, &Node::crash);
+  std::ranges::for_each(cluster_->witnesses, &Node::start);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  resume_leader_before_witnesses();
+  expect_no_confirmation();
+  leader_->erase_log_stamps();
 }
 
 TEST_F(Confirmation, ProbesTheTwoFastestWitnessesAndAllWhenOneIsLate) {
