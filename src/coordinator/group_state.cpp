@@ -105,7 +105,7 @@ PositionSet GroupState::advance_recovery(Duration now) {
   }
   if (phase == LeaderPhase::kFencing && !can_open(now)) return {};
   recovery.assign_sources(joined, lagging, tables);
-  recovery.summarize_undecided_rows(unreachable, tables);
+  recovery.summarize_undecided_rows(view, tables);
   if (phase == LeaderPhase::kOpen) return has_covered_rows ? joined : joined - previously_joined;
   phase = LeaderPhase::kOpen;
   // If all servers have restarted, the cluster may have been restored to a state that is older than the

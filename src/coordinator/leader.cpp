@@ -197,6 +197,7 @@ bool Leader::needs_new_epoch() const {
     if (awaits_session || has_new_disk || session.reply.progress.needs_new_epoch) return true;
   }
   return writer_.has_lost_view() || group_.recovery.has_lost_deltas(group_.view, group_.tables) ||
+         group_.recovery.has_uncounted_holders() ||
          context_.catalog.get_catalog().generation != group_.tables.get_catalog().generation ||
          static_cast<uint32_t>(group_.commits.get_commit_index()) >= kCounterRenewalThreshold;
 }

@@ -158,6 +158,7 @@ bool RowRecovery::has_lost_deltas(const GroupView& view, const TableDirectory& t
 }
 
 void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirectory& tables) {
+  uncounted_holders_ = {};
   mark_old_disks(view);
   const Reporters reporters = classify_reporters(view);
   absl::erase_if(roll_forwards_, [&](const auto& entry) {
@@ -184,8 +185,10 @@ void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& l
   }
 }
 
-void RowRecovery::summarize_undecided_rows(const PositionSet& unreachable, const TableDirectory& tables) {
+void RowRecovery::summarize_undecided_rows(const GroupView& view, const TableDirectory& tables) {
   if (roll_forwards_.size() <= kMaxListedRows) return;
+  const PositionSet active = view.get_active_positions();
+  const PositionSet unreachable = view.get_positions(MemberState::kUnreachable);
   assigned_deltas_.assign(members_.size(), {});
   has_undecided_rows_.assign(classes_.get_holders().size(), false);
   // Rows that may wait for an unreachable holder have their own quota.
@@ -199,6 +202,10 @@ void RowRecovery::summarize_undecided_rows(const PositionSet& unreachable, const
     has_undecided_rows_[row_class] = true;
     if (!roll_forward.source) continue;
     const PositionSet& holders = classes_.get_holders()[row_class];
+    // Only a view lets such a row commit, and that view may await the PREPAREs of the later rows.
+    if ((holders & unreachable).size() > view.skip_limit &&
+        ((holders & active) - roll_forward.prepared_holders).empty())
+      continue;
     Quota& quota = quotas[*roll_forward.source][holders.intersects(unreachable) ? 1 : 0];
     // A row and its optimizer state have one stripe, and must commit together.
     if (quota.prepare_count >= kMaxAssignedPrepares && quota.last_stripe != row.stripe) continue;
@@ -210,10 +217,20 @@ void RowRecovery::summarize_undecided_rows(const PositionSet& unreachable, const
 void RowRecovery::add_synced_holders(const RowKey& row, const PositionSet& synced_holders) {
   RollForward& roll_forward = roll_forwards_.at(row);
   for (const Position position : synced_holders) {
-    if (members_[position].check == DiskCheck::kNoReport) continue;
+    if (members_[position].check == DiskCheck::kNoReport) {
+      uncounted_holders_.insert(position);
+      continue;
+    }
     roll_forward.synced_holders.insert(position);
     roll_forward.prepared_holders.insert(position);
   }
+}
+
+bool RowRecovery::has_uncounted_holders() const {
+  for (const Position position : uncounted_holders_) {
+    if (members_[position].check != DiskCheck::kNoReport) return !roll_forwards_.empty();
+  }
+  return false;
 }
 
 uint32_t RowRecovery::count_unprepared_holders(const PositionSet& positions,

@@ -34,10 +34,13 @@ class RowRecovery {
   // Call only at the start of an epoch, so that later deltas are prepared in a higher one than it.
   void abandon_lost_deltas(const GroupView& view, const TableDirectory& tables);
   bool has_lost_deltas(const GroupView& view, const TableDirectory& tables) const;
+  // Returns whether a member has reported only after add_synced_holders named it in this epoch. A source
+  // requests a commit once per epoch.
+  bool has_uncounted_holders() const;
   // Gives each roll-forward a source among `joined`, outside `lagging` if possible.
   void assign_sources(const PositionSet& joined, const PositionSet& lagging, const TableDirectory& tables);
   // Must follow apply_reports and assign_sources before the next list_closed_rows.
-  void summarize_undecided_rows(const PositionSet& unreachable, const TableDirectory& tables);
+  void summarize_undecided_rows(const GroupView& view, const TableDirectory& tables);
   void add_synced_holders(const RowKey& row, const PositionSet& synced_holders);
   void finish_roll_forward(const RowKey& row) { roll_forwards_.erase(row); }
 
@@ -91,6 +94,7 @@ class RowRecovery {
   std::vector<RowClass> uncovered_;  // In increasing order.
   PositionSet uncovered_holders_;
   PositionSet full_disks_;
+  PositionSet uncounted_holders_;
   absl::btree_map<RowKey, RollForward> roll_forwards_;
   std::vector<bool> has_undecided_rows_;               // By class, as of the last summary.
   std::vector<std::vector<DeltaId>> assigned_deltas_;  // By source, likewise.

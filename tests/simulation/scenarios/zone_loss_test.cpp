@@ -203,6 +203,81 @@ TEST_F(ZoneLossBeyondW, AThirdOfASmallerCodeFallsSilentWithTheLeader) {
       35);
 }
 
+// The zone is every third column. The new leader can evict only its first positions with the inherited w.
+// More than w holders of the written rows are among the others, so their roll-forwards commit only after w
+// has fallen.
+class BlockedRollForward : public Scenario {
+ protected:
+  // Loses the leader and the zone after the PREPAREs of `row_count` rows with the same holders.
+  void interrupt_write(size_t row_count) {
+    start_cluster({.code = "simplex15,simplex15", .coordinators_per_group = 3}, {.cache_bytes = 0},
+                  {.row_count = kTableRowCount, .dimension = 4});
+    const uint32_t skip_limit = cluster_->get_view(0).skip_limit;
+    const uint32_t tolerated_count = cluster_->layout->get_parameters().fault_limit + skip_limit;
+    for (Position position = 0; position < cluster_->servers.size(); position += 3) {
+      zone_.insert(position);
+      evictable_.insert(position);
+      if (cluster_->layout->compute_residual_distance(evictable_) <= tolerated_count)
+        evictable_.erase(position);
+    }
+    for (int64_t id = 0; ids_.size() < row_count; ++id) {
+      BATCHSTORE_CHECK(std::cmp_less(id, kTableRowCount));
+      if ((get_holders(id) & (zone_ - evictable_)).size() > skip_limit &&
+          (ids_.empty() || get_holders(id) == get_holders(ids_.front())))
+        ids_.push_back(id);
+    }
+    intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
+    write_ = start_write(WriteKind::kAdd, ids_);
+    run_for(200ms);
+    cluster_->find_leader(0)->crash();
+    for (const Position position : zone_) cluster_->servers[position].crash();
+    cluster_->set_frame_hook(nullptr);
+  }
+
+  void expect_service_without_zone() {
+    EXPECT_EQ(wait_for_call(start_read(ids_, /*client=*/1)), ErrorCode::kOk);
+    EXPECT_EQ(wait_for_call(write_), ErrorCode::kOk);
+    EXPECT_EQ(cluster_->get_view(0).get_positions(MemberState::kOut), zone_);
+  }
+
+  static constexpr uint64_t kTableRowCount = 1'000'000;
+  PositionSet zone_;
+  PositionSet evictable_;  // With the inherited w.
+  std::vector<int64_t> ids_;
+  PendingCall write_;
+};
+
+TEST_F(BlockedRollForward, CompletesForMoreRowsThanAreAssignedAtOnce) {
+  interrupt_write(/*row_count=*/300);
+  expect_service_without_zone();
+}
+
+// The source requests the commit before a second successor has the reports of most holders.
+TEST_F(BlockedRollForward, CompletesIfHoldersReportAfterTheirPrepares) {
+  interrupt_write(/*row_count=*/1);
+  std::ranges::for_each(cluster_->witnesses, &Node::pause);  // The first successor rolls nothing forward.
+  wait_until([&] { return cluster_->get_view(0).get_positions(MemberState::kOut) == evictable_; });
+  run_for(100ms);
+  cluster_->find_leader(0)->crash();
+  std::ranges::for_each(cluster_->witnesses, &Node::resume);
+  std::set<std::string, std::less<>> late_names;
+  for (const Position position : get_holders(ids_.front()) - zone_) {
+    if (late_names.size() < cluster_->get_view(0).skip_limit && position != get_plain_server(ids_.front()))
+      late_names.insert(cluster_->servers[position].get_name());
+  }
+  size_t request_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const MessageType type = get_message_type(info.frame);
+    request_count += type == MessageType::kCommitRequest ? 1 : 0;
+    return type == MessageType::kFenceReply && late_names.contains(info.source) ? FrameAction::kHold
+                                                                                : FrameAction::kDeliver;
+  });
+  wait_until([&] { return request_count != 0; });
+  run_for(10ms);
+  cluster_->set_frame_hook(nullptr);
+  expect_service_without_zone();
+}
+
 INSTANTIATE_TEST_SUITE_P(Zones, ZoneLoss, testing::Values(3, 5), testing::PrintToStringParamName());
 
 }  // namespace
