@@ -30,6 +30,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Disk
 }
 
 void FaultInjector::choose_victims() {
+  // A server counts as restarted for one settle timeout after it has joined.
+  const bool has_restarted_servers = mode_ != FaultMode::kSurvivable || random_.draw_boolean(0.3);
+  if (!has_restarted_servers) cluster_.world.events.run_for(2 * cluster_.config.timing.get_settle_timeout());
   const auto [hot_group, holders] = workload_.draw_hot_row_holders();
   const GroupView view = cluster_.get_view(hot_group);
   for (const Position position : holders) hot_holders_.insert(view.members[position].server);
@@ -47,7 +50,7 @@ void FaultInjector::choose_victims() {
     if (random_.draw_boolean(0.5)) {
       std::ranges::stable_partition(servers, [&](ServerId server) { return hot_holders_.contains(server); });
     }
-    const std::vector<ServerId> zone_servers = list_survivable_zone_servers(group);
+    const std::vector<ServerId> zone_servers = list_survivable_zone_servers(group, has_restarted_servers);
     std::ranges::stable_partition(
         servers, [&](ServerId server) { return std::ranges::binary_search(zone_servers, server); });
     std::copy_n(servers.begin(), std::max(faulty_count, zone_servers.size()),

@@ -99,7 +99,7 @@ class FaultInjector {
   void interrupt_import_parts();
   // In zone_faults.cpp.
   // Returns the group's servers in faulty_zone_, or none if it would not survive their loss.
-  std::vector<ServerId> list_survivable_zone_servers(GroupId group) const;
+  std::vector<ServerId> list_survivable_zone_servers(GroupId group, bool has_restarted_servers) const;
   // Unless the mode is unlimited, fails all nodes that may fail.
   void fail_zone();
   void isolate_nodes(const std::vector<Node*>& nodes);

@@ -5,7 +5,8 @@ namespace batchstore::simulation {
 
 // A zone is survivable if its members can be evicted, and a majority remains. A takeover beside servers that
 // have recently restarted also needs more than w + f holders of each row; see docs/known-issues.md.
-std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group) const {
+std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group,
+                                                                  bool has_restarted_servers) const {
   std::vector<ServerId> servers;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const NodeConfig& server = cluster_.config.servers[id];
@@ -19,7 +20,7 @@ std::vector<ServerId> FaultInjector::list_survivable_zone_servers(GroupId group)
   const Layout& layout = cluster_.get_group_layout(group);
   const uint32_t limit =
       layout.get_parameters().fault_limit +
-      (can_fail_metadata_
+      (can_fail_metadata_ || !has_restarted_servers
            ? 0
            : compute_max_skip_limit(layout.get_parameters(), cluster_.config.limits.skipped_holder_percent));
   if (2 * positions.size() >= view.members.size() || layout.compute_residual_distance(positions) <= limit)
