@@ -26,6 +26,10 @@ a third tester found that a group which must first evict a crashed server switch
 The limit traded a right answer for availability: after it, one lookup returned 300 old and 300 new rows. One group has discarded its rows, and the other cannot
 commit to the snapshot's without etcd, so only waiting avoids that. The limit is gone again, and such a lookup times out. Lookups within one group continue.
 
+Overlapping restores, as when every rank restores, mixed rows again: 466 of 17,644 lookups on two pools. A group that had not switched reported a range up to the
+*last* restore's generation, which included that of a group that had switched to the first. The catalog now keeps the first one's as `superseded_incarnation`, since a leader can
+skip that catalog. Making the second restore wait would need no field, but then a restore of several pools that is stuck on one could not be repeated for the tables of the others.
+
 **Cost.** 16 bytes per plan. An overlapping lookup is read twice, and waits while only some groups have switched.
 
 **Tests.** tests/python/test_lookup_during_restore.py and tests/simulation/scenarios/restore_lookup_test.cpp.

@@ -103,6 +103,9 @@ GenerationRange find_generation_range(const Catalog& catalog, const GroupView& v
         view.restore_cuts, [&](const RestoreCut& other) { return other.table == table && other.is_final; });
     switched_generation = cut == view.restore_cuts.end() ? 0 : cut->generation;
   }
+  // The overlapping restores have one source and no commit between them, so only the first changes rows.
+  if (switched_generation < spec->superseded_incarnation)
+    return {switched_generation, spec->superseded_incarnation - 1};
   return {switched_generation,
           switched_generation < spec->incarnation ? spec->incarnation - 1 : catalog.generation};
 }

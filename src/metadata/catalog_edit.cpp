@@ -127,6 +127,7 @@ class CatalogEditor {
     for (TableSpec& table : catalog_.tables) {
       if (table.get_pending_generation() != command.generation) continue;
       table.restore_source_id = 0;
+      table.superseded_incarnation = 0;
       if (table.state == TableState::kCut) table.state = catalog_.find_table(table.source_id)->state;
       if (table.state == TableState::kCutting) table.state = TableState::kCut;
       if (table.state != TableState::kSealed) continue;

@@ -80,6 +80,13 @@ CatalogReply create_snapshot(Catalog& catalog, const NamedSnapshot& request, uin
   return {};
 }
 
+void begin_restore(const Catalog& catalog, TableSpec& table, TableId source_id) {
+  if (table.restore_source_id != 0 && table.superseded_incarnation == 0)
+    table.superseded_incarnation = table.incarnation;
+  table.restore_source_id = source_id;
+  table.incarnation = catalog.generation + 1;
+}
+
 // Gives the optimizer states of the table their snapshots as restore sources. One that the snapshot lacks is
 // dropped, as is a newer snapshot that is not published.
 void begin_state_restores(Catalog& catalog, TableId table_id, TableId snapshot_id) {
@@ -88,8 +95,7 @@ void begin_state_restores(Catalog& catalog, TableId table_id, TableId snapshot_i
     const auto source = std::ranges::find_if(catalog.tables, [&](const TableSpec& other) {
       return other.parent_id == snapshot_id && other.source_id == state.id;
     });
-    state.restore_source_id = source == catalog.tables.end() ? 0 : source->id;
-    state.incarnation = catalog.generation + 1;
+    begin_restore(catalog, state, source == catalog.tables.end() ? 0 : source->id);
   }
   std::erase_if(catalog.tables, [&](const TableSpec& other) {
     return (other.parent_id == table_id && other.restore_source_id == 0) ||
@@ -121,8 +127,7 @@ CatalogReply restore_snapshot(Catalog& catalog, const NamedSnapshot& request) {
                          R"(only the newest snapshot of table "{}" can be restored; drop "{}" first)",
                          table->name, other.name);
   }
-  table->restore_source_id = snapshot->id;
-  table->incarnation = catalog.generation + 1;
+  begin_restore(catalog, *table, snapshot->id);
   begin_state_restores(catalog, table->id, snapshot->id);
   return {};
 }

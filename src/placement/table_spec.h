@@ -64,6 +64,8 @@ struct TableSpec {
   TableId source_id = 0;          // Nonzero for a snapshot of that table.
   TableId restore_source_id = 0;  // Nonzero until every group has restored this table from that snapshot.
   uint64_t incarnation = 0;  // The generation of the catalog in which the last restore began. Writes name it.
+  // Nonzero if the restore in progress began before earlier ones had completed: the first one's incarnation.
+  uint64_t superseded_incarnation = 0;
   // Nonzero for a temporary snapshot, which is dropped when no client has renewed its lease for so long, when
   // all have released it, or with its table.
   uint32_t lease_milliseconds = 0;

@@ -46,6 +46,30 @@ TEST_P(RestoreLookup, WaitsForAGroupThatMustFirstEvictACrashedServer) {
   EXPECT_EQ(wait_for_call(restore), ErrorCode::kOk);
 }
 
+TEST_P(RestoreLookup, ReturnsRowsFromOneSideOfOverlappingRestores) {
+  start_cluster({.code = "simplex15", .layout_server_count = 15 * GetParam()});
+  create_source({.row_count = 600, .dimension = 1});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  cluster_->servers[3].crash();  // Its group switches last.
+  std::vector<PendingCall> calls;
+  const auto add_call = [&] {
+    return [call = calls.emplace_back(std::make_shared<std::optional<Status>>())](const Status& status) {
+      *call = status;
+    };
+  };
+  std::vector<std::vector<float>> results(100, std::vector<float>(ids_.size()));
+  for (size_t index = 0; index < results.size(); ++index, run_for(5ms)) {
+    if (index % 25 == 0) cluster_->clients[0].start_restore(source_, "checkpoint", kCallTimeout, add_call());
+    get_core().get_rows(source_, ids_, std::as_writable_bytes(std::span(results[index])), {}, get_deadline(),
+                        add_call());
+  }
+  for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  for (const std::vector<float>& values : results)
+    ASSERT_EQ(std::ranges::min(values), std::ranges::max(values));
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCounts, RestoreLookup, testing::Values(1, 3));
 
 // One group has switched to the snapshot, and the other cannot, since etcd is down.

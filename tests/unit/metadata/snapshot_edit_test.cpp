@@ -41,6 +41,25 @@ TEST_F(SnapshotRules, ALateRestoreIsRefusedAfterItsRepetition) {
   EXPECT_EQ(catalog_.tables.front().restore_source_id, 0);
 }
 
+TEST_F(SnapshotRules, OverlappingRestoresRecordTheFirstIncarnationUntilTheyComplete) {
+  const TableId state_id = add_entry(CreateOptimizerState{items_, OptimizerKind::kAdam}).id;
+  publish_snapshot(items_, "checkpoint");
+  const auto expect_superseded_incarnation = [&](uint64_t expected) {
+    for (const TableId id : {items_.id, state_id})
+      EXPECT_EQ(catalog_.find_table(id)->superseded_incarnation, expected);
+  };
+  const RestoreSnapshots restore{{{items_, "checkpoint"}}};
+  EXPECT_EQ(apply_command(restore), ReplyCode::kOk);
+  const uint64_t first_incarnation = catalog_.generation;
+  expect_superseded_incarnation(0);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(apply_command(restore), ReplyCode::kOk);
+    expect_superseded_incarnation(first_incarnation);
+  }
+  advance_operation();
+  expect_superseded_incarnation(0);
+}
+
 TEST_F(SnapshotRules, OneOperationAdvancesAllItsTablesOncePerStep) {
   add_entry(CreateOptimizerState{users_, OptimizerKind::kAdam});
   add_entry(make_snapshots());
