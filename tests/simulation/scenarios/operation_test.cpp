@@ -233,5 +233,80 @@ TEST_F(Operations, AnInterruptedRestoreRefusesTheEarlierIncarnationForGood) {
   EXPECT_EQ(read_values(), ones_);
 }
 
+TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
+  ASSERT_TRUE(run_command(RenameTable{values_, "staging"}).ok());
+  TableSpec staging = values_;
+  staging.name = "staging";
+  values_.creation_id = get_named_identity(staging);
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  intercept_frames(MessageType::kWriteRequest, FrameAction::kHold);
+  const PendingCall write = start_increment(0);
+  ASSERT_TRUE(run_command(RenameTable{staging, "published"}, 1).ok());
+  run_for(100ms);
+  release_frames();
+  EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
+  values_ = staging;
+  EXPECT_EQ(read_values(), ones_);
+}
+
+TEST_F(Operations, AStuckSnapshotLastsAsLongAsItsClient) {
+  std::optional<Result<TableSpec>> result;
+  get_client(0).start_snapshot(values_, "stuck", 10min,
+                               [&](const Result<TableSpec>& spec) { result = spec; });
+  wait_until([&] { return cluster_->get_catalog().tables.back().state == TableState::kCut; });
+  intercept_frames(MessageType::kProgressReply, FrameAction::kHold);
+  run_for(70s);
+  EXPECT_FALSE(result.has_value());
+  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "stuck");
+  get_client(0).lose_power();
+  run_for(32s);
+  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "zeros");
+}
+
+TEST_F(Operations, ARenewedLeaseChangesNoViewAndSurvivesATakeover) {
+  const Result<Catalog> catalog = run_command(CreateSnapshots{{{values_, "export"}}, 2000});
+  ASSERT_TRUE(catalog.ok());
+  const RenewLease renewal{values_.id, catalog->tables.back().id, {}, true};
+  const auto renew_repeatedly = [&] {
+    for (int count = 0; count < 10; ++count) {
+      EXPECT_TRUE(run_command(renewal).ok());
+      run_for(500ms);
+    }
+  };
+  const Epoch epoch = cluster_->get_view(1).epoch;
+  renew_repeatedly();
+  cluster_->find_leader(get_operation_group(cluster_->config, 0))->crash();
+  renew_repeatedly();
+  EXPECT_EQ(cluster_->get_view(1).epoch, epoch);
+  EXPECT_EQ(cluster_->get_catalog().generation, catalog->generation);
+  run_for(2s);
+  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "zeros");
+}
+
+TEST_F(Operations, AChangeThatARebuildOfTheCatalogLostIsNotAcknowledged) {
+  Catalog rebuilt = cluster_->get_catalog();
+  const uint64_t generation = rebuilt.generation;
+  rebuilt.rebuild_generation = rebuilt.generation += 1024;
+  rebuilt.recent_changes.clear();
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    CatalogRequest request;
+    intercepted_count_ +=
+        decode_message(info.frame, request) && is_any_of<AwaitChange>(request.command) ? 1 : 0;
+    return get_message_type(info.frame) == MessageType::kFence ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  std::optional<Result<TableSpec>> result;
+  get_client(0).start_creation("lost", {1, 1}, kCallTimeout,
+                               [&](const Result<TableSpec>& spec) { result = spec; });
+  wait_for_interception();
+  ASSERT_EQ(cluster_->get_catalog().generation, generation + 1);
+  std::ranges::for_each(cluster_->coordinators, &Node::lose_power);
+  cluster_->set_frame_hook(nullptr);
+  cluster_->world.metadata.entries.at(kCatalogKey).value = encode_metadata(CatalogHead{rebuilt});
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
+  wait_until([&] { return result.has_value(); });
+  EXPECT_EQ(result->get_status().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(result->get_status().message, testing::HasSubstr("rebuilt"));
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
