@@ -1,5 +1,7 @@
 #include "client/api/callback_thread.h"
 
+#include <unistd.h>
+
 #include <atomic>
 
 #include "io/background_thread.h"
@@ -36,7 +38,8 @@ void CallbackThread::post_callback(CompletionCallback callback, Status status) {
 
 void CallbackThread::run_callbacks() {
   is_callback_thread = true;
-  while (true) {
+  // The child of a fork inside a callback must neither repeat the parent's callbacks nor wait for more.
+  for (const pid_t process_id = getpid(); getpid() == process_id;) {
     std::unique_lock lock(mutex_);
     state_changed_.wait(lock, [this] { return is_stopping_ || !completions_.empty(); });
     if (completions_.empty()) return;

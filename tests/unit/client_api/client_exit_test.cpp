@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <openssl/sha.h>
+#include <sys/wait.h>
 
 #include <barrier>
 #include <future>
@@ -462,6 +463,30 @@ TEST_F(ClientExit, AnExitHandlerCanWriteAfterTheApplicationHasUsedOpenSsl) {
   };
   EXPECT_EXIT((run_program(), exit_process(0)), ExitedWithCode(0), "");
   EXPECT_EXIT(exit_process(read_add_count("openssl")), ExitedWithCode(1), "");
+}
+
+TEST_F(ClientExit, AChildThatReturnsFromItsForkingCallbackExitsWithoutFurtherCallbacks) {
+  const auto run_program = [] {
+    alarm(100);
+    const Table table = *connect_client().create_table("forking_callback", {2, 1});
+    std::latch later_call_end(1);
+    std::promise<pid_t> child;
+    const auto fork_process = [&](const Status&) {
+      later_call_end.wait();
+      if (const pid_t process_id = fork(); process_id != 0) child.set_value(process_id);
+    };
+    const auto exit_in_child = [parent = getpid()](const Status&) {
+      if (getpid() != parent) std::_Exit(4);
+    };
+    table.put_async({}, {}, {.on_complete = fork_process});
+    table.put_async({}, {}, {.on_complete = exit_in_child});
+    std::ignore = table.put({}, {});
+    later_call_end.count_down();
+    int status = -1;
+    waitpid(child.get_future().get(), &status, 0);
+    _exit(status == 0 ? 0 : 1);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(0), "");
 }
 
 TEST_F(ClientExit, ARefusedQueuedWriteCallsItsCallbackOnce) {
