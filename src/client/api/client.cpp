@@ -146,15 +146,15 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
 }
 
 Result<Table> Client::open_table(const std::string& name, const OpenOptions& options) const {
-  const uint64_t acceptance_count = options.incarnation ? 0 : state_->incarnations.get_acceptance_count();
+  const uint64_t start_tick = state_->incarnations.advance_clock();
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
   if (!tables.ok()) return tables.get_status();
   const Result<TableSpec> table = find_table_to_open(*tables, name, options.creation_id);
   if (!table.ok()) return table.get_status();
-  return make_table(
-      state_, table, nullptr, options.follows_name,
-      std::make_shared<client::HandleIncarnation>(
-          table->creation_id, options.incarnation.value_or(table->incarnation), acceptance_count));
+  auto incarnation = std::make_shared<client::HandleIncarnation>(
+      table->creation_id, options.incarnation.value_or(table->incarnation));
+  if (!options.incarnation) incarnation->interval = {start_tick, state_->incarnations.advance_clock()};
+  return make_table(state_, table, nullptr, options.follows_name, std::move(incarnation));
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
@@ -195,19 +195,21 @@ Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   if (Status status = client::check_snapshots_readable(*state_, *arguments); !status.ok()) return status;
+  const uint64_t start_tick = state_->incarnations.advance_clock();
   Result<std::vector<TableSpec>> tables = update_catalog(*state_, RestoreSnapshots{*arguments});
   if (!tables.ok()) return tables.get_status();
   std::erase_if(*tables, [&](const TableSpec& table) {
     return std::ranges::none_of(*arguments,
                                 [&](const auto& snapshot) { return snapshot.table.id == table.id; });
   });
-  state_->incarnations.accept_incarnations(*tables);
+  state_->incarnations.accept_incarnations(*tables, start_tick);
   return {};
 }
 
 Status Client::accept_restores() const {
+  const uint64_t start_tick = state_->incarnations.advance_clock();
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
-  if (tables.ok()) state_->incarnations.accept_incarnations(*tables);
+  if (tables.ok()) state_->incarnations.accept_incarnations(*tables, start_tick);
   return tables.get_status();
 }
 
@@ -232,15 +234,16 @@ Status Table::resize(uint64_t row_count) const {
 
 Status Table::refresh_info() const {
   client::IncarnationRegistry& incarnations = state_->client->incarnations;
-  const uint64_t acceptance_count = incarnations.get_acceptance_count();
+  const uint64_t start_tick = incarnations.advance_clock();
   const Result<std::vector<TableSpec>> tables = update_binding(*state_, ListTables{});
   if (!tables.ok()) return tables.get_status();
   const std::shared_ptr<const TableSpec> spec = state_->binding->get_spec();
   const auto table =
       std::ranges::find(*tables, spec->parent_id != 0 ? spec->parent_id : spec->id, &TableSpec::id);
   if (table != tables->end())
-    incarnations.set_incarnation(*state_->incarnation,
-                                 {table->creation_id, table->incarnation, acceptance_count});
+    incarnations.update_incarnation(
+        *state_->incarnation,
+        {table->creation_id, table->incarnation, {start_tick, incarnations.advance_clock()}});
   return {};
 }
 
