@@ -25,15 +25,15 @@ class NativeHandles:
                 self.queued_writes.pop(earlier, None)
         self.queued_writes[operation] = observed_ids
 
-    def save_table_infos(self) -> None:
-        """Copies each table's info and incarnation to its Python object, which outlives the native handle."""
-        for reference in self.tables.keyrefs():
-            if (table := reference()) is not None:
-                table._save_info()
-
 
 # Outside Connection, so that pickle omits the handles. There is no lock, which fork() could leave held.
 _handles: "weakref.WeakKeyDictionary[Connection, NativeHandles]" = weakref.WeakKeyDictionary()
+# All Table objects, also those that this process has not opened.
+_tables: "weakref.WeakKeyDictionary[Any, None]" = weakref.WeakKeyDictionary()
+
+
+def register_table(table: object) -> None:
+    _tables[table] = None
 
 
 def list_other_queued_writes(client: object, observed_id: int) -> list[_native.Operation]:
@@ -48,9 +48,10 @@ def list_other_queued_writes(client: object, observed_id: int) -> list[_native.O
 
 
 def _save_all_table_infos() -> None:
-    for reference in _handles.keyrefs():
-        if (connection := reference()) and (handles := _handles.get(connection)):
-            handles.save_table_infos()
+    """Copies each table's info and incarnation to its Python object, which outlives the native handle."""
+    for reference in _tables.keyrefs():
+        if (table := reference()) is not None:
+            table._save_info()
 
 
 # Releasing an inherited native client leaves the parent's sockets and event loop untouched.
@@ -70,7 +71,7 @@ class Connection:
         """Flushes and refuses new calls. The connections close once the futures in progress are released."""
         self._is_closed = True
         if handles := _handles.get(self):
-            handles.save_table_infos()
+            _save_all_table_infos()
             # After an interruption the handles stay, so the next close or the exit waits for the writes.
             handles.client.wait_for_queued_writes()
             try:
@@ -94,3 +95,8 @@ class Connection:
         """Returns None unless this process has opened `table`."""
         handles = _handles.get(self)
         return handles.tables.get(table) if handles else None
+
+    def _resolve_incarnation(self, creation_id: int, incarnation: int) -> int:
+        """Applies the restores that this process has accepted to the `incarnation` of an unopened handle."""
+        handles = _handles.get(self)
+        return handles.client.resolve_incarnation(creation_id, incarnation) if handles else incarnation

@@ -17,7 +17,7 @@ from batchstore._arguments import (
     find_member,
 )
 from batchstore._arrays import Array, convert_ids, convert_rows, is_tensor
-from batchstore._connection import Connection
+from batchstore._connection import Connection, register_table
 from batchstore._native import CallKind, OptimizerKind
 from batchstore._output import Output, allocate_output, wrap_output
 from batchstore._progress import ProgressCallback, convert_progress
@@ -85,10 +85,15 @@ class Table:
         self.creation_id = native_table.get_creation_id()
         """Of the table that was opened. Differs between tables that had the same name at different times."""
         client._get_handles().tables[self] = native_table
+        register_table(self)
 
     def __getstate__(self) -> dict[str, Any]:
         self._save_info()
         return dict(self.__dict__)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        register_table(self)
 
     @property
     def info(self) -> TableInfo:
@@ -100,6 +105,8 @@ class Table:
         if native_table := self.client._find_native_table(self):
             self._info = TableInfo(*native_table.get_info())
             self._incarnation = native_table.get_incarnation()
+        elif self._incarnation is not None:
+            self._incarnation = self.client._resolve_incarnation(self.creation_id, self._incarnation)
 
     @property
     def incarnation(self) -> int:

@@ -149,6 +149,11 @@ void accept_restores(const Client& client) {
   check_status(run_interruptibly([=] { return client.accept_restores(); }));
 }
 
+// Returns the incarnation of a handle that open_table would open with these arguments.
+uint64_t resolve_incarnation(const Client& client, uint64_t creation_id, uint64_t incarnation) {
+  return client.get_state().incarnations.get_incarnation({creation_id, incarnation});
+}
+
 void resize_table(const Table& table, uint64_t row_count) {
   check_status(run_interruptibly([=] { return table.resize(row_count); }));
 }
@@ -267,6 +272,7 @@ void bind_classes(nb::module_& module) {
       .def("create_snapshots", &create_snapshots)
       .def("restore_snapshots", &restore_snapshots)
       .def("accept_restores", &accept_restores)
+      .def("resolve_incarnation", &resolve_incarnation)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
            required, required, required, required, required, required)
       .def("wait_for_queued_writes", &wait_for_queued_writes)

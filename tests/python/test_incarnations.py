@@ -178,3 +178,25 @@ def test_a_forked_handle_has_the_incarnation_at_the_fork(table):
         child.join()
         assert child.exitcode == 0
         assert [results.get(), results.get()] == [restores_after_fork, False]
+
+
+@pytest.mark.parametrize("is_state", [False, True])
+@pytest.mark.parametrize("start_method", ["fork", "pickle"])
+def test_a_copy_of_an_unopened_handle_has_the_accepted_incarnation(table, is_state, start_method):
+    def is_copy_stale():
+        if start_method == "pickle":
+            return is_stale(pickle.loads(pickle.dumps(unopened)))
+        context = multiprocessing.get_context("fork")
+        results = context.SimpleQueue()
+        child = context.Process(target=lambda: results.put(is_stale(unopened)))
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+        return results.get()
+
+    unopened = pickle.loads(pickle.dumps(table.open_optimizer_state("adagrad") if is_state else table))
+    for _ in range(2):
+        restore_table(table)
+        assert is_copy_stale()
+        unopened.client.accept_restores()
+        assert not is_copy_stale()
