@@ -129,12 +129,19 @@ absl::StatusOr<Paths> expand_to_same_files(const std::string& text, const Paths&
 
 absl::StatusOr<MatchingTemplate> find_matching_template(const Paths& paths) {
   absl::Status first_error;
+  std::optional<MatchingTemplate> match;
+  std::set<std::string> expanded_texts;
   for (const TemplateCandidate& candidate : list_candidates(paths)) {
-    absl::StatusOr<Paths> expansion = expand_to_same_files(candidate.text, paths);
-    if (expansion.ok())
-      return MatchingTemplate{candidate.text, *std::move(expansion), candidate.starts_at_zero};
+    if (!expanded_texts.insert(candidate.text).second) continue;
+    const absl::StatusOr<Paths> expansion = expand_to_same_files(candidate.text, paths);
     first_error.Update(expansion.status());
+    if (!expansion.ok()) continue;
+    if (!match) match = {candidate.text, *expansion, candidate.starts_at_zero};
+    if (*expansion != match->paths)
+      return make_invalid_argument("the templates '{}' and '{}' order them differently", match->text,
+                                   candidate.text);
   }
+  if (match) return *std::move(match);
   if (!first_error.ok()) return first_error;
   return make_invalid_argument("no number in their paths counts the shards");
 }

@@ -14,7 +14,8 @@ struct MatchingTemplate {
 };
 
 // Returns a template whose expansion is a permutation of the existing files `paths`. Otherwise the error
-// names a file that the closest template has and `paths` lack, or says that no template is close.
+// names a file that the closest template has and `paths` lack, or two templates with different orders, or
+// says that no template is close.
 absl::StatusOr<MatchingTemplate> find_matching_template(const Paths& paths);
 
 }  // namespace batchstore

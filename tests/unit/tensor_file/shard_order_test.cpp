@@ -91,6 +91,21 @@ TEST_F(ShardOrderTest, AnIncompleteListIsRefusedUnlessItsOrderIsGiven) {
   }
 }
 
+TEST_F(ShardOrderTest, NumbersThatCountInDifferentOrdersNeedATemplate) {
+  const std::vector<std::pair<Paths, std::string>> cases = {
+      {{"worker-2/p-0", "worker-0/p-1", "worker-1/p-2"}, "worker-*/p-{0..2}"},
+      {{"rank0/e-1", "rank1/e-0"}, "rank{0..1}/e-*"},
+      {{"run1/p-00-3fa1", "run1/p-01-9bc0"}, "run1/p-{00..01}-*"}};
+  for (const auto& [paths, expected_template] : cases) {
+    write_shards(paths);
+    for (const ShardOrder order : {ShardOrder::kChecked, ShardOrder::kNumeric}) {
+      EXPECT_ERROR(read_matrix(paths, {.order = order}).status(), "order them differently");
+      EXPECT_ERROR(read_matrix(paths, {.order = order}).status(), "'" + expected_template + "'");
+    }
+    expect_matrix({expected_template}, {}, {paths.size(), 2});
+  }
+}
+
 TEST_F(ShardOrderTest, AnExistingFileThatTheListOmitsIsNamed) {
   write_shards(number_paths("p-{}", 0, 2));
   EXPECT_ERROR(read_matrix({"p-0", "p-2"}, {.order = ShardOrder::kNumeric}).status(),
@@ -110,6 +125,12 @@ TEST_F(ShardOrderTest, ATemplateNamesItsMissingOrAmbiguousFile) {
   EXPECT_ERROR(read_matrix({"p-{0..1}", "./p-{1..2}"}).status(), "the input has ./p-1 twice");
   EXPECT_ERROR(read_matrix({"p-{0..1}", "p-2"}).status(), "quoted template 'p-{0..2}'");
   EXPECT_ERROR(read_matrix({"p-{0..1}" + std::string(5000, 'x')}).status(), "the limit is 4095");
+}
+
+TEST_F(ShardOrderTest, AWildcardMatchesWithinOneVisibleName) {
+  write_shards({"a/p-0-x", "b/p-1-y", "a/p-10-z", ".c/p-0-x", "a/d/p-1-x", "a/.p-0-x"});
+  for (const char* text : {"*/p-{0..1}-*", "*/*-{0..1}-*", ".//*//p-{0..1}-*"})
+    expect_matrix({text}, {}, {2, 2});
 }
 
 TEST_F(ShardOrderTest, TemplatesAreConcatenatedInTheirOrder) {
