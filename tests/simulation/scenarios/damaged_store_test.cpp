@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "placement/placement.h"
 #include "protocol/leader_messages.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 #include "support/simulated_directory.h"
@@ -310,16 +311,29 @@ TEST_F(RestoreOfACorruptRow, LetsAnEvictedServerWithoutThatRowRejoin) {
   EXPECT_EQ(get_member_state(), MemberState::kInSync);
 }
 
-// The parameter says whether the servers restart between the switch and the damage. The snapshot has zeros.
-class CorruptRowDuringARestore : public SnapshotScenario, public testing::WithParamInterface<bool> {
+// The snapshot has zeros.
+class CorruptRowDuringARestore : public SnapshotScenario,
+                                 public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:
+  static bool has_restart() { return std::get<0>(GetParam()); }  // Between the switch and the damage.
+  static bool is_coded() { return std::get<1>(GetParam()); }
+
   // At this read budget, the restore has not copied the last row back when a test reads it.
   void SetUp() override {
-    start_cluster({.code = "replica3", .read_budget = 40, .limits = {.symbol_cache_bytes = 0}});
+    start_cluster({.code = is_coded() ? "simplex7" : "replica3",
+                   .read_budget = 40,
+                   .limits = {.symbol_cache_bytes = 0}});
     create_source({.row_count = 600, .dimension = 1024});
     create_snapshot("zeros");
-    for (int64_t first_id = 0; first_id < 600; first_id += 100)
-      ASSERT_EQ(put_value(make_id_range(first_id, 100), 1), ErrorCode::kOk);
+    const Placement placement(source_, cluster_->layout->get_parameters());
+    for (int64_t first_id = 0; first_id < 600; first_id += 100) {
+      // The rest of the last row's stripe stays zero, so that each of its symbols equals the row.
+      std::vector<int64_t> ids = make_id_range(first_id, 100);
+      std::erase_if(ids, [&](int64_t id) {
+        return id != 599 && placement.locate_row(id).stripe == placement.locate_row(599).stripe;
+      });
+      ASSERT_EQ(put_value(ids, 1), ErrorCode::kOk);
+    }
     ids_ = {599};
     ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
     run_for(120s);  // The servers fold the deltas.
@@ -328,7 +342,7 @@ class CorruptRowDuringARestore : public SnapshotScenario, public testing::WithPa
 
   // Makes the row unreadable where it is stored with `value`, and returns what a lookup then yields.
   std::optional<float> read_after_damage(float value) {
-    if (GetParam()) restart_cluster_after_power_loss();
+    if (has_restart()) restart_cluster_after_power_loss();
     size_t damaged_count = 0;
     for (ServerNode& server : cluster_->servers) {
       const DiskSnapshot directory = server.get_disk().take_snapshot();
@@ -341,7 +355,7 @@ class CorruptRowDuringARestore : public SnapshotScenario, public testing::WithPa
         ++damaged_count;
       }
     }
-    EXPECT_EQ(damaged_count, 3);
+    EXPECT_EQ(damaged_count, is_coded() ? 4 : 3);
     std::vector<float> values(source_.options.dimension);
     const auto start_lookup = [&](StatusCallback on_complete) {
       get_core().get_rows(source_, ids_, std::as_writable_bytes(std::span(values)), {}, get_deadline(5s),
@@ -358,7 +372,8 @@ class CorruptRowDuringARestore : public SnapshotScenario, public testing::WithPa
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Restarts, CorruptRowDuringARestore, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(RestartsAndCodes, CorruptRowDuringARestore,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(CorruptRowDuringARestore, NeverLosesALaterWriteToTheSnapshot) {
   ids_ = {0};
@@ -372,7 +387,7 @@ TEST_P(CorruptRowDuringARestore, NeverLosesALaterWriteToTheSnapshot) {
 // Expected to fail after a restart, since only memory tells that the symbol has had no later write.
 TEST_P(CorruptRowDuringARestore, IsReadFromTheSnapshot) {
   const bool is_readable = read_after_damage(2) == 0;
-  if (GetParam()) {
+  if (has_restart()) {
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
     restore_snapshot("zeros");
   }
