@@ -28,6 +28,7 @@ The drain has two steps, as before: an `atexit` handler waits, and a destructor 
 
 - A program that relied on the callback having run when `wait` returns now has a data race, which the library cannot detect.
 - During an exit inside a callback, the main thread keeps running. If it returns from `main`, only the destructor of that client's last handle stops it.
+  With a static handle, or one that the callback owned, 13 of 200 such runs crashed inside glibc 2.36's `exit`, and 3 had the status of `main`. No queued write was lost.
 - A lookup can write to an output buffer that the exit has destroyed. The caller has to cancel it first.
 
 ## Measurements

@@ -55,6 +55,9 @@ Rows are read in stripe order, so each row takes one `pread` per column shard. B
 
 - The first design refused an undeclared shape before it looked for gaps. For the second rank's file alone, it then advised `--shape 8,4` instead of naming rows 0 to 3.
 - A file named `model-I-of-N` with zero offsets seemed to be whole, until two ranks saved without `save_distributed`.
+- The first matching template seemed safe to suggest. But host numbers or the last digits of hashes can also count the files, in another order, and the digits in the directory's
+  name decided which came first. All candidates are now expanded, and two orders are refused.
+- One `glob` per number read the directory once per file: 10,000 hashed names took 31.6 s. With one `glob` per template they take 0.8 s. A wildcard before the range still compares every pair of names.
 
 ## What stays undecidable
 

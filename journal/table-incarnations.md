@@ -18,7 +18,7 @@ A later incarnation than the primary's is retried, which makes every version mis
 | A stale handle | Fails until it is refreshed | Failing once: a loop that logs errors would continue with a model from before the restore |
 | The error | A new one | `kCancelled`: programs that ignored it would lose every later write silently |
 | A forked or unpickled copy | Keeps the original's | The current one: it opens lazily, so the result would depend on when it was first used |
-| Handle or client, if they differ | The later catalog read | The greater value: a cold copy lowers it |
+| Handle or client, if they differ | The later catalog read, and the greater value if the reads overlap | The greater value: a cold copy lowers it |
 
 A write takes its incarnation before its arguments are converted. One that a generator yields after its own client's restore now follows that restore.
 
