@@ -19,7 +19,7 @@ A restarted witness has forgotten that a successor fenced it. The options were c
 The last needs one more rule: a successor fences the witnesses only after the positions. Otherwise the witness can restart between the two fences, and the positions still validate the predecessor.
 The model finds that without `FENCE_IN_ORDER`. It costs a takeover one round trip; the handshakes overlap the servers' fences.
 
-Since a witness may forget at any time, it forgets a term when its connection closes. So no cold copy or rebuilt etcd leaves it with a term that is too high.
+Since a witness may forget at any time, it forgets a term when its connection closes. So no cold copy or rebuilt etcd leaves it with a term that is too high, unless the earlier leader is only paused.
 
 ## Keeping takeovers available
 
@@ -58,4 +58,6 @@ Heartbeats, 4,800 per second, are most of the remaining packets.
 - **A scenario with restarted witnesses would catch a missing validation.** It passed with that bug planted: the resumed leader saw its witnesses disconnect, began to write a view without them, and so stopped counting them.
   The scenario now hides the disconnection until the leader hears no servers, and so proposes no view.
 - **Independent random faults would isolate a leader with its witnesses.** 400 seeds missed a witness that keeps revoked sessions. Once the fault tied the pause to the lease, 2 of the first 133 found it.
+- **A refusal was as good as a fence,** since the witness then has no session of an earlier term. But after a rollback the predecessor has the later term. In a scenario, a leader with a stopped clock then served
+  a stale row from the discarded history. Only an accepted fence counts now. Ordering the sessions by history id too would spare `adopt-copy` the wait, but not a rollback that includes etcd.
 - **One model instance could combine everything.** Three witnesses with two view changes and restarts did not finish in 300 s. The rules about views need only one witness, and 274,000 states.

@@ -25,6 +25,8 @@ Wrong guess: that this change alone would do. Two more things counted servers, a
 - **w could not fall while a row was closed.** Without every third column the distance is 32, so w must fall to 7. With 212 undecided rows, a new leader evicted 53 of the 75,
   and then waited forever. It may now lower w once the roll-forwards' PREPAREs satisfy the new value. The first version of that rule failed in the model: the leader abandoned an acknowledged delta,
   because it judged the lower w by the old reports. The holders that have synced the PREPARE must count as having the delta, as they did in the code.
+  Two more deadlocks followed from the new wait. Above 256 undecided rows, the rows that could not commit kept their source's quota, so the others were never prepared. And a source requests a commit once per epoch,
+  so a holder that reported after that request never counted as prepared. Such rows now leave the quota, and such a report begins an epoch.
 - **A client dropped all its suspects above 63.** Its hedges then went to the lost zone, and lookups took 547 ms in the simulator. With the residual distance as the limit they take 34.
 
 A count also implied that evictions leave a majority. That is now a rule of its own, for members that still answer.
@@ -49,6 +51,9 @@ Replica patterns are pseudorandom and part of the disk format, so no placement k
 
 More than max(f, n / 8) late members passed for overload, until the eviction timeout. Raising that limit would evict under real overload. Counting a silent host of one server as failed would do the same,
 since each late server is then a whole host. So the rule needs a domain with several members, all silent, and it discounts only their outstanding delays. A machine that has been answering late still extends the timeouts.
+
+The cost: in the simulator, a third of the default code that stalled for 400 ms every 2 s had 68 to 70 evictions per stall, and some member was out of sync for 350 ms each time. Without the rule it had none.
+An eviction discards the member's peak delay, so the leader does not adapt.
 
 `benchmarks/fault_latency.py --zones 6 --cases pause_leader_zone` pauses 37 or 38 members with the leader and an etcd member. These runs alternated, with 240 servers on 3 cores at a load average of 65 to 110. The new build had only -O1.
 

@@ -49,5 +49,13 @@ TEST_F(PeerPartition, EvictsTheSmallerSide) {
   EXPECT_EQ(get_eviction_count(), 14);
 }
 
+TEST_F(PeerPartition, LowersWIfTheSmallerSideNeedsIt) {
+  const uint32_t skip_limit = cluster_->get_view(0).skip_limit;
+  split_hosts(5, 10);
+  EXPECT_LT(measure_slowest_write(10ms, 3s), 1s);
+  EXPECT_EQ(get_eviction_count(), 35);
+  EXPECT_LT(cluster_->get_view(0).skip_limit, skip_limit);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
