@@ -108,7 +108,7 @@ std::vector<Lookup> prepare_lookups(const Options& options, const ClusterConfig&
   const RowPermutation rows(table.options.row_count, options.seed);
   RandomSource random(options.seed);
   std::vector<Lookup> lookups(kPreparedLookupCount,
-                              Lookup(config.group_count, {.table = table.id, .allows_copies = true}));
+                              Lookup(config.group_count, {.tables = {{table.id}}, .allows_copies = true}));
   for (Lookup& lookup : lookups) {
     std::set<uint64_t> ids;
     for (uint32_t index = 0; index < options.batch_size; ++index)
@@ -117,7 +117,8 @@ std::vector<Lookup> prepare_lookups(const Options& options, const ClusterConfig&
       const RowLocation row = placement.locate_row(id);
       PlanRequest& request = lookup[row.group];
       (rows.get_rank(id) < options.cached_row_count ? request.cached_items : request.items)
-          .push_back({row.stripe, row.pattern, layout->get_plain_position(row.pattern, row.slot), row.slot});
+          .push_back({row.stripe, static_cast<uint16_t>(row.pattern),
+                      layout->get_plain_position(row.pattern, row.slot), row.slot});
     }
   }
   return lookups;

@@ -40,11 +40,12 @@ CallRegistry::CallRegistry(Runtime& runtime)
     : runtime_(runtime), retire_timer_(runtime.create_timer([this] { retire_finished_calls(); })) {}
 
 CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition,
-                                uint64_t table_creation_id, absl::AnyInvocable<Status()> check_readiness) {
+                                TableCreationIds table_creation_ids,
+                                absl::AnyInvocable<Status()> check_readiness) {
   Call& started = *call;
   started.registry_ = this;
   started.id_ = next_id_++;
-  started.table_creation_id_ = table_creation_id;
+  started.table_creation_ids_ = std::move(table_creation_ids);
   started.start_time_ = runtime_.get_time();
   started.deadline_ = deadline;
   started.check_readiness_ = std::move(check_readiness);
@@ -85,7 +86,7 @@ void CallRegistry::abort_all_calls(const Status& cause) {
 
 void CallRegistry::abort_table_calls(uint64_t table_creation_id, const Status& cause) {
   for (Call* call : list_calls()) {
-    if (call->table_creation_id_ == table_creation_id) call->abort(cause);
+    if (std::ranges::count(call->table_creation_ids_, table_creation_id) != 0) call->abort(cause);
   }
 }
 

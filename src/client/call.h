@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <memory>
@@ -12,6 +13,8 @@
 namespace batchstore::client {
 
 class CallRegistry;
+
+using TableCreationIds = absl::InlinedVector<uint64_t, 1>;
 
 class Call {
  public:
@@ -54,7 +57,7 @@ class Call {
 
   CallRegistry* registry_ = nullptr;
   CallId id_ = 0;
-  uint64_t table_creation_id_ = 0;
+  TableCreationIds table_creation_ids_;
   Duration start_time_{};
   Duration deadline_{};
   StatusCallback on_complete_;
@@ -74,7 +77,8 @@ class CallRegistry {
   // Unless `precondition` is OK, the call fails with it instead of starting. While `check_readiness` fails,
   // the call waits for a group change, and at its deadline fails with that error.
   CallId start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition = {},
-                    uint64_t table_creation_id = 0, absl::AnyInvocable<Status()> check_readiness = nullptr);
+                    TableCreationIds table_creation_ids = {},
+                    absl::AnyInvocable<Status()> check_readiness = nullptr);
   // Runs the callback before it returns, unless it has run already.
   void cancel_call(CallId id);
   void abort_all_calls(const Status& cause);

@@ -16,6 +16,8 @@
 namespace batchstore {
 
 struct ClientCore::State {
+  using TableContexts = absl::InlinedVector<std::shared_ptr<const client::TableContext>, 1>;
+
   State(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime, Network& network,
         const ClientOptions& options, MutableBytes cache_memory)
       : context{{config, std::move(layout), [this] { on_topology_change(); }}, runtime, network, options} {
@@ -56,17 +58,22 @@ struct ClientCore::State {
   }
 
   template <typename CallType, typename... Arguments>
-  CallId start_table_call(Role required_role, Duration deadline,
-                          const std::shared_ptr<const client::TableContext>& table,
+  CallId start_table_call(Role required_role, Duration deadline, const TableContexts& used_tables,
                           Arguments&&... arguments) {
     Status precondition = check_role(required_role);
-    if (precondition.ok()) tables.refresh_table(*table);
+    client::TableCreationIds creation_ids;
+    std::shared_ptr<const client::TableContext> widest_table = used_tables.front();
+    for (const auto& table : used_tables) {
+      if (precondition.ok()) tables.refresh_table(*table);
+      creation_ids.push_back(table->spec.creation_id);
+      if (table->group_count > widest_table->group_count) widest_table = table;
+    }
     auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
     absl::AnyInvocable<Status()> check_readiness;
-    if (!tables.check_groups(*table).ok())
-      check_readiness = [this, table] { return tables.check_groups(*table); };
+    if (!tables.check_groups(*widest_table).ok())
+      check_readiness = [this, widest_table] { return tables.check_groups(*widest_table); };
     return context.calls.start_call(std::move(call), deadline, std::move(precondition),
-                                    table->spec.creation_id, std::move(check_readiness));
+                                    std::move(creation_ids), std::move(check_readiness));
   }
 
   client::ClientContext context;
@@ -86,11 +93,13 @@ ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout
 
 ClientCore::~ClientCore() = default;
 
-CallId ClientCore::get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
-                            StatusCallback on_complete) {
-  const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, entry, entry, arguments,
-                                                      std::move(on_complete));
+CallId ClientCore::get_rows(std::span<const TableRows> lookups, const LookupOptions& options,
+                            Duration deadline, StatusCallback on_complete) {
+  State::TableContexts entries;
+  entries.reserve(lookups.size());
+  for (const TableRows& lookup : lookups) entries.push_back(state_->tables.get_table(*lookup.table));
+  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, entries, entries, lookups,
+                                                      options, std::move(on_complete));
 }
 
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
@@ -99,7 +108,7 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
                               std::optional<uint64_t> incarnation) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, entry, entry,
+      Role::kWriter, deadline, {entry}, entry,
       client::WriteArguments{
           kind, ids, rows, expected_version, versions, {}, incarnation.value_or(table.incarnation)},
       std::move(on_complete));
@@ -110,7 +119,7 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
                                StatusCallback on_complete, std::optional<uint64_t> incarnation) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, entry, entry,
+      Role::kWriter, deadline, {entry}, entry,
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update,
                              incarnation.value_or(table.incarnation)},
       std::move(on_complete));
@@ -122,8 +131,8 @@ CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
                                   StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::DecodeCall>(
-      Role::kReader, deadline, entry, entry, client::DecodeArguments{position, stripes, std::move(on_symbol)},
-      std::move(on_complete));
+      Role::kReader, deadline, {entry}, entry,
+      client::DecodeArguments{position, stripes, std::move(on_symbol)}, std::move(on_complete));
 }
 
 CallId ClientCore::submit_command(CatalogCommand command, Duration deadline,
@@ -156,8 +165,9 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
 CallId ClientCore::list_written_rows(const TableSpec& table, const RowListArguments& arguments,
                                      RowList& result, Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, entry, state_->row_list_links,
-                                                       entry, arguments, result, std::move(on_complete));
+  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, {entry},
+                                                       state_->row_list_links, entry, arguments, result,
+                                                       std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

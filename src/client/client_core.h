@@ -27,10 +27,15 @@ struct LookupTiming {
   Duration late_time{};            // The part of queue_time before the client's thread saw the call.
 };
 
-struct LookupArguments {
+// `table` is read only while the call starts.
+struct TableRows {
+  const TableSpec* table = nullptr;
   std::span<const int64_t> ids;
   MutableBytes rows;
   std::span<uint64_t> versions;
+};
+
+struct LookupOptions {
   bool is_background = false;
   GenerationRange* generations = nullptr;  // If set, the call intersects it with the range of its rows.
   LookupTiming timing;
@@ -49,9 +54,11 @@ class ClientCore final : public PeerReader {
 
   CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
                   std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) override {
-    return get_rows(table, {ids, rows, versions}, deadline, std::move(on_complete));
+    const TableRows lookup{&table, ids, rows, versions};
+    return get_rows({&lookup, 1}, {}, deadline, std::move(on_complete));
   }
-  CallId get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
+  // Requires 1 to kMaxLookupTables `lookups`, all of one pool. They share their plans.
+  CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
                   StatusCallback on_complete);
 
   // `expected_version` applies to kCompareAndSet, which takes one id. `incarnation` defaults to that of

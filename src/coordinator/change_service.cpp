@@ -62,7 +62,7 @@ void ChangeService::list_changed_items(const PlanRequest& request, uint64_t curs
   hashes_.resize(std::max(hashes_.size(), request.cached_items.size()));
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
     const PlanItem& item = request.cached_items[index];
-    const uint64_t hash = hashes_[index] = hash_row_key({item.stripe, request.table, item.slot});
+    const uint64_t hash = hashes_[index] = hash_row_key(request.get_row_key(item));
     if (coarse_changes_[hash % coarse_changes_.size()] <= cursor) continue;
     last_changes_.prefetch(hash);
     changed_items.emplace_back().item = index;

@@ -90,10 +90,11 @@ void CommitLog::list_commits(Position position, CommitIndex index, std::vector<C
   }
 }
 
-void CommitLog::list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const {
+void CommitLog::list_pins(std::span<const PlanTable> tables, std::span<const PlanItem> items,
+                          std::vector<Pin>& pins) const {
   if (pins_.empty()) return;
   for (uint32_t item = 0; item < items.size(); ++item) {
-    const auto stripe = pins_.find(PinKey(table, items[item].stripe));
+    const auto stripe = pins_.find(PinKey(tables[items[item].table_index].id, items[item].stripe));
     if (stripe == pins_.end()) continue;
     for (const RowPin& pin : stripe->second) pins.push_back({item, pin.slot, pin.version});
   }

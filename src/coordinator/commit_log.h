@@ -55,7 +55,8 @@ class CommitLog {
                                  std::span<const CommitIndex> durable_indexes) const;
   // Appends the commits after `index` of the rows that `position` holds.
   void list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const;
-  void list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const;
+  void list_pins(std::span<const PlanTable> tables, std::span<const PlanItem> items,
+                 std::vector<Pin>& pins) const;
 
   // Invalidates `row` in the caches without a commit.
   void append_change(const RowKey& row) { changes_.append_change(row); }

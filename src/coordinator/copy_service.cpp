@@ -92,7 +92,7 @@ bool CopyService::handle_leader_frame(Bytes frame) {
 
 void CopyService::add_rows(const PlanRequest& request, PlanJob& job) const {
   if (!request.allows_copies) return;
-  for (const PlanItem& item : request.items) job.rows.push_back({item.stripe, request.table, item.slot});
+  for (const PlanItem& item : request.items) job.rows.push_back(request.get_row_key(item));
   for (const ServerId server : request.excluded_servers)
     job.excluded_locations.push_back(get_location(server));
 }
@@ -145,8 +145,9 @@ void CopyService::send_load(const PlannedLoad& load) {
                    .is_holder = row.is_holder(load.location),
                    .min_version = row.version,
                    .read_index = group_.commits.get_commit_index()};
+  const PlanTable plan_table{row.key.table};
   const PlanItem item{.stripe = row.key.stripe};
-  group_.commits.list_pins(row.key.table, {&item, 1}, message.pins);
+  group_.commits.list_pins({&plan_table, 1}, {&item, 1}, message.pins);
   for (const Grant grant : load.grants)
     message.sources.push_back(get_source(grant.position, grant.round_offset, /*is_copy=*/false));
   if (load.copy_read)

@@ -44,8 +44,9 @@ std::unique_ptr<PlanDispatcher::Request> PlanDispatcher::allocate_request() {
 }
 
 void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
-  const size_t item_capacity =
-      request->task.request.items.capacity() + request->task.request.cached_items.capacity();
+  const size_t item_capacity = request->task.request.items.capacity() +
+                               request->task.request.cached_items.capacity() +
+                               request->task.request.tables.capacity();
   if (free_requests_.size() * std::max(item_capacity, kMaxSmallLookupRows) < kMaxWaitingItems)
     free_requests_.push_back(std::move(request));
 }
@@ -78,6 +79,7 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
     const bool is_valid = decode_plan_request(encoded, ++batch.last_id, task.request);
     request->is_prepared = is_leading || !is_valid;
     task.code = ReplyCode::kInvalidArgument;
+    if (!is_valid) task.request.tables.clear();
     if (is_leading && is_valid) prepare_request(*request);
     if (plans_early && task.needs_planning() && !task.request.is_background) {
       enqueue_request(*session, std::move(request));
@@ -97,7 +99,10 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
 }
 
 GenerationRange PlanDispatcher::find_generations(const Request& request) const {
-  return find_generation_range(group_.tables.get_catalog(), group_.view, request.task.request.table);
+  GenerationRange range;
+  for (const PlanTable& table : request.task.request.tables)
+    range.intersect_with(find_generation_range(group_.tables.get_catalog(), group_.view, table.id));
+  return range;
 }
 
 void PlanDispatcher::prepare_request(Request& request) {

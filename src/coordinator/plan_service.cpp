@@ -14,6 +14,7 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
                   .spare_count =
                       static_cast<uint32_t>(context.links.get_servers().size() - group.view.members.size()),
                   .quantum_rounds = budget_.quantum_rounds}) {
+  BATCHSTORE_CHECK(context.get_parameters().pattern_count <= UINT16_MAX);  // PlanItem::pattern.
   if (!budget_.is_limited() || context.environment.config.limits.hot_copy_bytes == 0) return;
   copies_ =
       std::make_unique<CopyService>(context.environment, context.links, group, scheduler_, context.status);
@@ -21,13 +22,23 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
 
 void PlanService::prepare_task(PlanTask& task) {
   changes_.validate_cached_items(task.request, task.changed_items);
-  task.code = build_job(task)
-                  ? check_table(task.request.table, task.request.creation_id, task.request.extent_check)
-                  : ReplyCode::kInvalidArgument;
+  task.code = build_job(task) ? ReplyCode::kOk : ReplyCode::kInvalidArgument;
+  check_tables(task, [this](const PlanTable& table) { return check_table(table); });
 }
 
-ReplyCode PlanService::check_table(TableId table, uint64_t creation_id, const ExtentCheck& extents) {
-  if (const TableEntry* entry = group_.tables.find_visible_table(table)) {
+void PlanService::check_tables(PlanTask& task, absl::FunctionRef<ReplyCode(const PlanTable&)> check) {
+  for (const PlanTable& table : task.request.tables) {
+    if (task.code != ReplyCode::kOk && task.code != ReplyCode::kRetry) return;
+    if (const ReplyCode code = check(table); code != ReplyCode::kOk) {
+      task.code = code;
+      task.refused_table = table.id;
+    }
+  }
+}
+
+ReplyCode PlanService::check_table(const PlanTable& table) {
+  const auto& [id, creation_id, extents] = table;
+  if (const TableEntry* entry = group_.tables.find_visible_table(id)) {
     if (extents.row_count > entry->spec.options.row_count ||
         extents.hash != hash_extents(entry->spec, extents.row_count)) {
       if (extents.generation <= group_.tables.get_catalog().generation) return ReplyCode::kUnknownTable;
@@ -37,7 +48,7 @@ ReplyCode PlanService::check_table(TableId table, uint64_t creation_id, const Ex
     return creation_id == 0 || has_identity(entry->spec, creation_id) ? ReplyCode::kOk
                                                                       : ReplyCode::kUnknownTable;
   }
-  const ReplyCode code = group_.tables.get_missing_table_code(table);
+  const ReplyCode code = group_.tables.get_missing_table_code(id);
   if (code == ReplyCode::kRetry) context_.catalog.refresh_if_idle();
   return code;
 }
@@ -113,8 +124,11 @@ Round PlanService::plan_tasks(std::span<PlanTask* const> tasks) {
   jobs_.clear();
   for (PlanTask* task : tasks) {
     // A drop since prepare_task has ended the recovery of the table's closed rows, which may be outdated.
-    if (group_.tables.find_visible_table(task->request.table) == nullptr)
-      task->code = group_.tables.get_missing_table_code(task->request.table);
+    check_tables(*task, [this](const PlanTable& table) {
+      return group_.tables.find_visible_table(table.id) != nullptr
+                 ? ReplyCode::kOk
+                 : group_.tables.get_missing_table_code(table.id);
+    });
     jobs_.push_back(&task->job);
   }
   if (copies_) {
@@ -130,23 +144,23 @@ Round PlanService::plan_tasks(std::span<PlanTask* const> tasks) {
   return get_round(start_time);
 }
 
-bool PlanService::is_row_closed(TableId table, const PlanItem& item) const {
+bool PlanService::is_row_closed(const PlanRequest& request, const PlanItem& item) const {
   const RowClass row_class = item.pattern * context_.get_parameters().slot_count + item.slot;
-  return item.slot != kNoSlot && group_.recovery.is_closed({item.stripe, table, item.slot}, row_class);
+  return item.slot != kNoSlot && group_.recovery.is_closed(request.get_row_key(item), row_class);
 }
 
 bool PlanService::awaits_recovery(const PlanTask& task) const {
   return group_.recovery.has_closed_rows() &&
          context_.get_time() - group_.start_time < context_.get_timing().get_blocking_timeout() &&
          std::ranges::any_of(task.request.items,
-                             [&](const PlanItem& item) { return is_row_closed(task.request.table, item); });
+                             [&](const PlanItem& item) { return is_row_closed(task.request, item); });
 }
 
 void PlanService::remove_closed_rows(PlanTask& task) const {
   PlanJob& job = task.job;
   auto grant = job.grants.begin();
   for (size_t index = 0; index < job.set_sizes.size(); ++index) {
-    if (is_row_closed(task.request.table, task.request.items[index])) {
+    if (is_row_closed(task.request, task.request.items[index])) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
       std::erase_if(job.copy_reads, [&](const CopyRead& read) { return read.request == index; });
@@ -165,7 +179,8 @@ void PlanService::fill_context(Round round, PlanReply& reply) const {
 
 EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& reply) {
   const PlanRequest& request = task.request;
-  if (task.code != ReplyCode::kOk) return {request.request_id, task.code};
+  if (task.code != ReplyCode::kOk)
+    return {.request_id = request.request_id, .code = task.code, .unknown_table = task.refused_table};
   PlanJob& job = task.job;
   const bool is_busy = job.retry_after_rounds != 0;
   reply.retry_after_rounds = job.retry_after_rounds;
@@ -177,7 +192,7 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   reply.copy_grants.clear();
   if (copies_) copies_->list_grants(job, reply.copy_grants);
   reply.pins.clear();
-  if (!is_busy) group_.commits.list_pins(request.table, request.items, reply.pins);
+  if (!is_busy) group_.commits.list_pins(request.tables, request.items, reply.pins);
   if (budget_.is_limited()) lags_.record_grants(round, reply.grants);
   for (const CopyRead& read : job.copy_reads) {
     const Grant grant{static_cast<Position>(read.location), read.round_offset};

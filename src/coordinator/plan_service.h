@@ -15,6 +15,7 @@ struct PlanTask {
 
   PlanRequest request;
   ReplyCode code = ReplyCode::kOk;  // Any other is a refusal.
+  TableId refused_table = 0;
   std::vector<ChangedItem> changed_items;
   PlanJob job;
 };
@@ -50,9 +51,11 @@ class PlanService {
   }
 
  private:
-  ReplyCode check_table(TableId table, uint64_t creation_id, const ExtentCheck& extents);
+  ReplyCode check_table(const PlanTable& table);
+  // Refuses `task` unless `check` returns kOk for all its tables. Any other code precedes kRetry.
+  static void check_tables(PlanTask& task, absl::FunctionRef<ReplyCode(const PlanTable&)> check);
   bool build_job(PlanTask& task) const;
-  bool is_row_closed(TableId table, const PlanItem& item) const;
+  bool is_row_closed(const PlanRequest& request, const PlanItem& item) const;
   void remove_closed_rows(PlanTask& task) const;
 
   const CoordinatorContext& context_;

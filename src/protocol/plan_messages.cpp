@@ -1,5 +1,7 @@
 #include "protocol/plan_messages.h"
 
+#include <algorithm>
+
 namespace batchstore {
 namespace {
 
@@ -17,19 +19,17 @@ Bytes encode_plan_context(const PlanReply& plan, Buffer& storage) {
 }
 
 EncodedPlanRequest encode_plan_request(const PlanRequest& request, Buffer& storage) {
-  return {request.remaining_rounds, request.extent_check.row_count == 0
-                                        ? store_encoding(storage, request)
-                                        : store_encoding(storage, request, request.extent_check)};
+  return {request.remaining_rounds, store_encoding(storage, request)};
 }
 
 bool decode_plan_request(const EncodedPlanRequest& encoded, uint64_t request_id, PlanRequest& request) {
   request.request_id = request_id;
   request.remaining_rounds = encoded.remaining_rounds;
   Bytes input = encoded.body;
-  request.extent_check = {};
-  if (!wire::consume_value(input, request)) return false;
-  if (input.size() < sizeof(ExtentCheck)) return true;
-  return wire::consume_value(input, request.extent_check);
+  const auto has_table = [&](const PlanItem& item) { return item.table_index < request.tables.size(); };
+  return wire::consume_value(input, request) && request.tables.size() <= kMaxLookupTables &&
+         std::ranges::all_of(request.items, has_table) &&
+         std::ranges::all_of(request.cached_items, has_table);
 }
 
 bool decode_plan_context(const PlanBatch& batch, PlanReply& plan) {
@@ -44,6 +44,7 @@ bool decode_plan_context(const PlanBatch& batch, PlanReply& plan) {
 bool decode_plan(const EncodedPlan& encoded, PlanReply& plan) {
   plan.request_id = encoded.request_id;
   plan.code = encoded.code;
+  plan.unknown_table = encoded.unknown_table;
   plan.is_unconfirmed = encoded.is_unconfirmed;
   Bytes input = encoded.body;
   plan.generations = {};

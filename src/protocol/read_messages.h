@@ -13,6 +13,8 @@ namespace batchstore {
 inline constexpr size_t kMaxPlanItems = 8192;
 // Rows of a lookup that may use the small lane.
 inline constexpr size_t kMaxSmallLookupRows = 256;
+// Tables of one lookup. One table may count several times.
+inline constexpr size_t kMaxLookupTables = 4096;
 inline constexpr size_t kMaxExcludedServers = 64;
 // A server answers kBusy to reads on a connection that has more than this queued for sending.
 inline constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20U;
@@ -21,9 +23,17 @@ inline constexpr Slot kNoSlot = 0xffff;
 
 struct PlanItem {
   StripeId stripe = 0;
-  Pattern pattern = 0;
+  uint16_t pattern = 0;
   Position position = 0;  // For a row: its plain position.
   Slot slot = kNoSlot;
+  uint16_t table_index = 0;  // Into PlanRequest::tables.
+};
+
+struct RowKey {
+  StripeId stripe = 0;
+  TableId table = 0;
+  uint32_t slot = 0;
+  auto operator<=>(const RowKey&) const = default;
 };
 
 // Where a lookup expects the rows that resizes have added. A cold copy can undo a resize.
@@ -33,6 +43,14 @@ struct ExtentCheck {
   uint64_t generation = 0;  // TableSpec::generation. A leader with an older catalog may yet apply the resize.
 };
 
+struct PlanTable {
+  TableId id = 0;
+  uint64_t creation_id =
+      0;  // TableSpec::creation_id, or 0. A cluster restored from a backup reuses table ids.
+  ExtentCheck extent_check;
+  BATCHSTORE_FIELDS(id, creation_id, extent_check)
+};
+
 // Lets the leader finish the lookups that need several plans before it starts more of them.
 struct LookupProgress {
   uint32_t plan_count = 1;  // Of the whole lookup, in the group where it needs the most.
@@ -40,13 +58,14 @@ struct LookupProgress {
   BATCHSTORE_FIELDS(plan_count, has_grants)
 };
 
-// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h. `extent_check` follows,
-// unless it has its default.
+// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h.
 struct PlanRequest {
+  RowKey get_row_key(const PlanItem& item) const {
+    return {item.stripe, tables[item.table_index].id, item.slot};
+  }
+
   uint64_t request_id = 0;
-  TableId table = 0;
-  uint64_t creation_id =
-      0;                 // TableSpec::creation_id, or 0. A cluster restored from a backup reuses table ids.
+  std::vector<PlanTable> tables;  // The request is refused as a whole if one of them is.
   bool is_bulk = false;  // Uses Lane::kBulk. Required for background reads, and above kMaxSmallLookupRows.
   bool is_background = false;
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
@@ -63,11 +82,10 @@ struct PlanRequest {
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
-  ExtentCheck extent_check;
   LookupProgress progress;
-  BATCHSTORE_FIELDS(table, creation_id, is_bulk, is_background, progress, refusal_count, cache_id,
-                    change_log_id, cache_cursor, cache_read_index, cached_items, items, excluded,
-                    allows_copies, excluded_servers)
+  BATCHSTORE_FIELDS(tables, is_bulk, is_background, progress, refusal_count, cache_id, change_log_id,
+                    cache_cursor, cache_read_index, cached_items, items, excluded, allows_copies,
+                    excluded_servers)
 };
 
 struct Grant {
@@ -96,13 +114,6 @@ struct Pin {
   Version version = 0;
 };
 
-struct RowKey {
-  StripeId stripe = 0;
-  TableId table = 0;
-  uint32_t slot = 0;
-  auto operator<=>(const RowKey&) const = default;
-};
-
 template <typename Hash>
 Hash AbslHashValue(Hash hash, const RowKey& key) {  // NOLINT(readability-identifier-naming)
   return Hash::combine(std::move(hash), key.stripe, key.table, key.slot);
@@ -128,6 +139,7 @@ struct PlanReply {
   // kOk, kBusy, kRetry, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
   // are valid with kOk and kBusy, and the rest with kOk.
   ReplyCode code = ReplyCode::kOk;
+  TableId unknown_table = 0;  // With kUnknownTable.
   uint32_t retry_after_rounds = 0;
   // The term has not been confirmed since the request arrived, so no row or cache hit may be delivered yet.
   // With kOk, a watermark confirms the plan later, or it is reported as lost.
@@ -175,10 +187,16 @@ struct CopyReadItem {
   Version min_version = 0;
 };
 
+// ReadRequest::items are of `table` from `first_item` on.
+struct TableChange {
+  uint32_t first_item = 0;
+  TableId table = 0;
+};
+
 // Each item and copy item is answered by one SymbolReply, in any order, unless its lifetime ends first.
 struct ReadRequest {
   static constexpr MessageType kType = MessageType::kReadRequest;
-  TableId table = 0;
+  TableId table = 0;  // Of the items before the first of table_changes.
   Position position = 0;
   bool with_versions = false;
   bool is_datagram = false;  // The request was sent in a datagram, and its replies may be.
@@ -189,11 +207,12 @@ struct ReadRequest {
   Epoch term = 0;
   CommitIndex read_index = 0;
   std::vector<ReadItem> items;
-  std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
+  std::vector<TableChange> table_changes;  // In the order of their items.
+  std::vector<Pin> pins;                   // The plan's pins for these items; Pin::item indexes `items`.
   std::vector<CopyReadItem>
       copy_items;  // Of the other fields, only is_datagram, is_bulk, lifetime and term apply to these.
   BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, is_bulk, lifetime, term,
-                    read_index, items, pins, copy_items)
+                    read_index, items, table_changes, pins, copy_items)
 };
 
 // Every row in the symbol is at a committed version: that of the read index, or a later one if the server has

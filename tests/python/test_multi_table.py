@@ -29,6 +29,33 @@ def test_one_call_serves_tables_of_different_shapes(client, create_table):
     assert client.get_many([]) == client.write_many([]) == []
 
 
+def test_a_lookup_of_many_tables_returns_the_rows_of_each(client, create_table):
+    generator = np.random.default_rng(1)
+    tables = [create_table(dim=dim) for dim in (1, 4, 300, 4, 2048)]
+    contents = [generator.random((100, table.dim), np.float32) for table in tables]
+    client.write_many([Put(table, range(100), rows) for table, rows in zip(tables, contents, strict=True)])
+    # 5,000 lookups exceed the tables of one call. Later passes find rows in the cache, beside changed ones.
+    for lookup_count, id_count in ((3, 2), (26, 150), (5000, 1), (7, 12_000)):
+        changed = generator.integers(len(tables))
+        contents[changed] += 1
+        tables[changed].put(range(100), contents[changed])
+        indexes = generator.integers(len(tables), size=lookup_count)
+        id_lists = generator.integers(100, size=(lookup_count, id_count))
+        results = client.get_many(
+            [(tables[index], ids) for index, ids in zip(indexes, id_lists, strict=True)]
+        )
+        for index, ids, rows in zip(indexes, id_lists, results, strict=True):
+            np.testing.assert_array_equal(rows, contents[index][ids])
+
+
+def test_a_lookup_of_several_tables_names_the_dropped_one(client, create_table):
+    first, dropped, last = create_table(), create_table(), create_table()
+    client.drop_table(dropped.name)
+    with pytest.raises(batchstore.NotFoundError, match=dropped.name):
+        client.get_many([(first, [1]), (dropped, [2]), (last, [3])])
+    assert client.get_many([(first, [1]), (dropped, []), (last, [3])])[2].shape == (1, 4)
+
+
 @pytest.mark.parametrize("method", ["write_many", "enqueue_writes"])
 def test_one_invalid_write_prevents_all(client, create_table, local_cluster, method):
     def write_rows(writes):

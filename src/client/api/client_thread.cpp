@@ -188,18 +188,44 @@ void ClientThread::start_parts(const OperationPointer& operation) {
   }
   if (has_new_table && wait_for_queued_writes(operation)) return;
   operation->phase = Phase::kRunning;
-  operation->pending_count = operation->request.parts.size();
-  if (operation->pending_count == 0) return complete_operation(operation, {});
-  for (CallPart& part : operation->request.parts) {
-    part.generations = &operation->generations;
-    part.timing = {&operation->phases, engine_->loop->get_time() - operation->submission_time,
-                   operation->late_time};
-    StatusCallback on_complete = [this, operation](Status status) {
-      merge_status(operation->status, std::move(status));
-      if (--operation->pending_count == 0) finish_parts(operation);
-    };
+  operation->pending_count = 0;
+  CallParts& parts = operation->request.parts;
+  if (parts.empty()) return complete_operation(operation, {});
+  if (!parts[0].start_call) return start_lookups(operation);
+  for (CallPart& part : parts) {
+    StatusCallback on_complete = make_call_callback(operation);
     if (!part.binding) on_complete = add_lateness_check(*operation, std::move(on_complete));
     part.call = part.start_call(*engine_->core, part, operation->deadline, std::move(on_complete));
+  }
+}
+
+StatusCallback ClientThread::make_call_callback(const OperationPointer& operation) {
+  ++operation->pending_count;
+  return [this, operation](Status status) {
+    merge_status(operation->status, std::move(status));
+    if (--operation->pending_count == 0) finish_parts(operation);
+  };
+}
+
+void ClientThread::start_lookups(const OperationPointer& operation) {
+  const LookupOptions options{
+      operation->request.is_background,
+      &operation->generations,
+      {&operation->phases, engine_->loop->get_time() - operation->submission_time, operation->late_time}};
+  CallParts& parts = operation->request.parts;
+  absl::InlinedVector<CallPart*, 1> remaining_parts;
+  for (CallPart& part : parts) remaining_parts.push_back(&part);
+  absl::InlinedVector<TableRows, 1> lookups;
+  for (std::span<CallPart*> remaining = remaining_parts; !remaining.empty();
+       remaining = remaining.subspan(lookups.size())) {
+    const PoolId pool = remaining[0]->spec->pool;
+    const auto is_in_pool = [&](const CallPart* part) { return part->spec->pool == pool; };
+    const size_t pool_count = remaining.size() - std::ranges::partition(remaining, is_in_pool).size();
+    lookups.clear();
+    for (const CallPart* part : remaining.first(std::min(pool_count, kMaxLookupTables)))
+      lookups.push_back({part->spec.get(), part->ids, part->rows, part->versions});
+    remaining[0]->call =
+        engine_->core->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
   }
 }
 

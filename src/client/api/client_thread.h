@@ -17,23 +17,25 @@ namespace client {
 
 struct CallPart;
 
-// Starts the call of `part` on the I/O thread. A lookup may be started again.
+// Starts the call of `part` on the I/O thread.
 using CallStarter = absl::AnyInvocable<CallId(ClientCore& core, const CallPart& part, Duration deadline,
                                               StatusCallback on_complete)>;
 
-// One call of the core. `table` and `ids` name the rows on which it must follow the queued writes.
+// One call of the core, or one table of a lookup. `table` and `ids` name the rows on which it must follow the
+// queued writes.
 struct CallPart {
-  CallStarter start_call;
+  CallStarter
+      start_call;  // Null for a lookup, whose tables of one pool share a call. It may be started again.
   TableId table = 0;
   std::span<const int64_t> ids;
   std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.
   bool is_write = false;
   std::shared_ptr<const void> input_copy;  // If set, owns the ids and values until the operation completes.
-  int64_t max_id = 0;                      // Of `ids`, in unsigned order. Set at the submission.
+  MutableBytes rows;                       // Both are the outputs of a lookup.
+  std::span<uint64_t> versions;
+  int64_t max_id = 0;  // Of `ids`, in unsigned order. Set at the submission.
   // Set when it starts, or refreshes its binding.
-  std::shared_ptr<const TableSpec> spec;   // The binding's.
-  GenerationRange* generations = nullptr;  // The operation's.
-  LookupTiming timing;                     // Its `phases` are the operation's.
+  std::shared_ptr<const TableSpec> spec;  // The binding's.
   CallId call = 0;
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
@@ -90,6 +92,8 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   bool wait_for_queued_writes(const OperationPointer& operation);
   void start_operation(const OperationPointer& operation);
   void start_parts(const OperationPointer& operation);
+  StatusCallback make_call_callback(const OperationPointer& operation);
+  void start_lookups(const OperationPointer& operation);
   // Wraps the callback of a call that starts now, so that a timeout names this thread if that was the cause.
   StatusCallback add_lateness_check(const Operation::State& operation, StatusCallback on_complete);
   void finish_parts(const OperationPointer& operation);

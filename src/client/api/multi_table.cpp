@@ -47,9 +47,10 @@ Operation Client::get_many_async(std::span<const TableLookup> lookups, CallOptio
     return client::fail_operation(std::move(status), options.on_complete);
   }
   client::CallParts parts;
+  parts.reserve(lookups.size());
   for (const TableLookup& lookup : lookups) {
-    parts.push_back(client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows,
-                                             lookup.versions, options.is_background));
+    parts.push_back(
+        client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows, lookup.versions));
   }
   return client::submit_parts(*state_, std::move(parts), options);
 }

@@ -74,7 +74,7 @@ Status read_rows_under_repair(const Client::State& client, std::span<const Check
       parts.push_back(
           {[&table, ids, rows = Buffer(ids.size() * get_row_bytes(table.spec.options))](
                ClientCore& core, const CallPart&, Duration deadline, StatusCallback on_complete) mutable {
-            return core.get_rows(table.spec, {ids, rows}, deadline,
+            return core.get_rows(table.spec, ids, rows, {}, deadline,
                                  explain_failure(std::move(on_complete), table,
                                                  "has rows that are under repair and could not be read"));
           }});

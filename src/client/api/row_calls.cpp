@@ -66,13 +66,12 @@ Status check_writable(const TableBinding& binding) {
 }
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
-                          std::span<uint64_t> versions, bool is_background) {
-  return {[=](ClientCore& core, const CallPart& part, Duration deadline, StatusCallback on_complete) {
-            return core.get_rows(*part.spec,
-                                 {ids, rows, versions, is_background, part.generations, part.timing},
-                                 deadline, std::move(on_complete));
-          },
-          get_written_table(*table.binding)->id, ids, table.binding};
+                          std::span<uint64_t> versions) {
+  return {.table = get_written_table(*table.binding)->id,
+          .ids = ids,
+          .binding = table.binding,
+          .rows = rows,
+          .versions = versions};
 }
 
 Status validate_write(const TableWrite& write) {

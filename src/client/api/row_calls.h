@@ -6,7 +6,7 @@
 namespace batchstore::client {
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
-                          std::span<uint64_t> versions, bool is_background);
+                          std::span<uint64_t> versions);
 
 Status check_same_client(const Client::State& client, const Table& table);
 Status check_writable(const TableBinding& binding);

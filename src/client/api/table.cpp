@@ -18,7 +18,7 @@ uint64_t Table::get_creation_id() const { return state_->binding->get_creation_i
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {
   client::CallParts parts;
-  parts.push_back(client::make_lookup_part(*state_, ids, rows, options.versions, options.is_background));
+  parts.push_back(client::make_lookup_part(*state_, ids, rows, options.versions));
   return client::submit_parts(*state_->client, std::move(parts), options);
 }
 

@@ -24,8 +24,8 @@ void DecodeCall::start() {
                      fmt::format("stripe {} and position {} must be below {} and {}", stripe,
                                  arguments_.position, placement.get_stripe_count(), position_count)});
     }
-    add_target(placement.get_group(stripe), {stripe, placement.get_pattern(stripe), arguments_.position},
-               index);
+    add_target(placement.get_group(stripe),
+               {stripe, static_cast<uint16_t>(placement.get_pattern(stripe)), arguments_.position}, index);
   }
   submit_targets();
 }
@@ -42,7 +42,7 @@ Bytes DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symb
   const size_t record_bytes = get_record_bytes(get_table().row_bytes);
   if (attempt.received_count == 0) std::memset(attempt.buffer, 0, get_scratch_bytes(false));
   xor_bytes({attempt.buffer, record_bytes}, symbol.first(record_bytes));
-  auto seen_slots = load_value<SlotSet>(attempt.buffer + get_reply_bytes());
+  auto seen_slots = load_value<SlotSet>(attempt.buffer + get_max_reply_bytes());
   for (const Slot slot : get_slots(attempt, position)) {
     std::byte* const known = attempt.buffer + get_version_offset(slot);
     const std::byte* const received = symbol.data() + get_version_offset(slot);
@@ -52,8 +52,8 @@ Bytes DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symb
     std::memcpy(known, received, sizeof(Version));
     seen_slots.insert(slot);
   }
-  std::memcpy(attempt.buffer + get_reply_bytes(), &seen_slots, sizeof seen_slots);
-  return {attempt.buffer, get_reply_bytes()};
+  std::memcpy(attempt.buffer + get_max_reply_bytes(), &seen_slots, sizeof seen_slots);
+  return {attempt.buffer, get_max_reply_bytes()};
 }
 
 bool DecodeCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
@@ -69,7 +69,7 @@ bool DecodeCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const
 }
 
 void DecodeCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
-  const auto seen_slots = load_value<SlotSet>(attempt.buffer + get_reply_bytes());
+  const auto seen_slots = load_value<SlotSet>(attempt.buffer + get_max_reply_bytes());
   for (const Slot cancelled_slot : seen_slots - get_slots(attempt, arguments_.position)) {
     std::memset(attempt.buffer + get_version_offset(cancelled_slot), 0, sizeof(Version));
   }

@@ -17,18 +17,19 @@ class DecodeCall final : public ReadCall {
   DecodeCall(ClientContext& context, const GroupClients& groups,
              const std::shared_ptr<const TableContext>& table, DecodeArguments arguments,
              StatusCallback on_complete)
-      : ReadCall(
-            context, groups,
-            {.table = table,
-             .reply_bytes = get_symbol_bytes(table->row_bytes, table->layout->get_parameters().slot_count),
-             .with_versions = true,
-             .is_background = true,
-             .excluded_position = arguments.position},
-            std::move(on_complete)),
+      : ReadCall(context, groups,
+                 {.tables = {{table, get_symbol_bytes(table->row_bytes,
+                                                      table->layout->get_parameters().slot_count)}},
+                  .with_versions = true,
+                  .is_background = true,
+                  .excluded_position = arguments.position},
+                 std::move(on_complete)),
         arguments_(std::move(arguments)) {}
 
  private:
-  size_t get_scratch_bytes(bool /*is_hedge*/) const override { return get_reply_bytes() + sizeof(SlotSet); }
+  size_t get_scratch_bytes(bool /*is_hedge*/) const override {
+    return get_max_reply_bytes() + sizeof(SlotSet);
+  }
   Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
   bool verify_attempt(const ReadAttempt& attempt, Bytes content) const override;
   void deliver_attempt(const ReadAttempt& attempt, Bytes content) override;

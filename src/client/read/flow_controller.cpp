@@ -38,18 +38,18 @@ FlowController::FlowController(Runtime& runtime, const ClusterConfig& config)
       })) {}
 
 size_t FlowController::get_max_rows(const ReadOptions& options) {
-  const size_t server_count = std::max(options.table->layout->get_parameters().position_count, 4U);
+  const size_t server_count = std::max(options.count_positions(), 4U);
   return std::min(kWindowBytesPerServer * server_count, kMaxWindowBytes) /
-         std::max(options.reply_bytes, kMinRowCost);
+         std::max(options.max_reply_bytes, kMinRowCost);
 }
 
 ReadBudget FlowController::get_budget(const ReadOptions& options) const {
-  return {compute_round_duration(config_.get_read_budget(options.table->spec.pool)), config_.limits};
+  return {compute_round_duration(config_.get_read_budget(options.get_pool())), config_.limits};
 }
 
 size_t FlowController::count_served_rows(const ReadOptions& options, size_t quantum_count) const {
   const ReadBudget budget = get_budget(options);
-  const size_t server_count = options.table->layout->get_parameters().position_count;
+  const size_t server_count = options.count_positions();
   return budget.is_limited() ? budget.quantum_rounds * std::max(quantum_count * server_count, kMinPlanRows)
                              : SIZE_MAX;
 }
@@ -58,7 +58,7 @@ size_t FlowController::get_plan_rows(const ReadOptions& options, Lane lane) cons
   const size_t max_rows = std::min(get_max_rows(options) / 2, kMaxPlanItems);
   const ReadBudget budget = get_budget(options);
   if (!budget.is_limited()) {
-    const size_t server_count = options.table->layout->get_parameters().position_count;
+    const size_t server_count = options.count_positions();
     return std::min({max_rows, lane == Lane::kSmall ? kMaxSmallLookupRows : kMaxPlanItems,
                      budget.queued_reads * server_count});
   }

@@ -29,6 +29,12 @@ uint32_t count_rounds(Duration duration, Duration round_duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration / round_duration, 0, UINT32_MAX));
 }
 
+const TableContext& find_table(const ReadOptions& options, TableId id) {
+  const auto has_id = [&](const ReadTable& table) { return table.context->spec.id == id; };
+  const auto* const table = std::ranges::find_if(options.tables, has_id);
+  return *(table != options.tables.end() ? *table : options.tables[0]).context;
+}
+
 ReadFailure get_read_failure(ReplyCode code) {
   if (code == ReplyCode::kBusy) return ReadFailure::kBusy;
   return code == ReplyCode::kRetry ? ReadFailure::kGrantRefused : ReadFailure::kSymbolMissing;
@@ -159,6 +165,24 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
   return !suspects.empty();
 }
 
+void GroupReader::fill_tables(ReadBatch& batch, PlanRequest& request) {
+  constexpr uint16_t kUnlisted = UINT16_MAX;
+  const std::span<const ReadTable> tables = batch.get_options().tables;
+  request.tables.clear();
+  plan_table_indexes_.assign(tables.size(), kUnlisted);
+  const auto list_table = [&](uint16_t call_index) {
+    uint16_t& index = plan_table_indexes_[call_index];
+    if (index != kUnlisted) return index;
+    const ReadTable& table = tables[call_index];
+    request.tables.push_back({table.context->spec.id, table.context->spec.creation_id, table.extent_check});
+    return index = static_cast<uint16_t>(request.tables.size() - 1);
+  };
+  for (PlanItem& item : request.items) item.table_index = list_table(item.table_index);
+  for (PlanItem& item : request.cached_items) item.table_index = list_table(item.table_index);
+  // A cache that follows no change log lists no cached items.
+  for (const CachedTarget& cached : batch.get_cached_targets()) list_table(cached.target->item.table_index);
+}
+
 void GroupReader::request_plan(ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
   // The limit falls when the cluster gets a read budget.
@@ -174,9 +198,6 @@ void GroupReader::request_plan(ReadBatch& batch) {
   pending_plans_.push_back({batch.get_id(), cache_.prepare_request(batch, request)});
   batch.begin_planning(fill_exclusions(batch, now, request), now);
   batch.update_window();
-  request.table = options.table->spec.id;
-  request.creation_id = options.table->spec.creation_id;
-  request.extent_check = options.extent_check;
   request.is_bulk = batch.get_part().lane == Lane::kBulk;
   request.is_background = options.is_background;
   request.refusal_count = batch.get_retry_state().refusal_count;
@@ -193,6 +214,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
       servers_.get_server_link(member.server).open();
     }
   }
+  fill_tables(batch, request);
   channel_.send_request(request, batch.get_id());
 }
 
@@ -218,7 +240,6 @@ bool GroupReader::handle_plan(BatchId batch_id, const PlanReply& plan) {
 
 bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
   ReadPart& part = batch.get_part();
-  const TableContext& table = *part.options->table;
   switch (plan.code) {
     case ReplyCode::kOk:
       if (!cache_.apply_changed_items(batch, plan)) return false;
@@ -236,14 +257,14 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       if (part.progress.has_grants && !batch.plan.is_continuation) batch.set_timer(Duration{});
       break;
     case ReplyCode::kUnknownTable:
-      part.sink->complete_part(make_table_dropped_status(table));
+      part.sink->complete_part(make_table_dropped_status(find_table(*part.options, plan.unknown_table)));
       break;
     case ReplyCode::kInvalidArgument:
       part.sink->complete_part(
           {ErrorCode::kInvalidArgument,
            fmt::format("the leader of group {} rejected a plan request for table '{}'; check that the "
                        "cluster file matches the cluster",
-                       group_, table.spec.name)});
+                       group_, part.options->tables[0].context->spec.name)});
       break;
     default:
       retrier_.repeat_lost_plan(batch);
@@ -327,7 +348,9 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   if (read.source.server != server) return false;
   ReadAttempt& attempt = batch->get_attempt(read);
   prefetch_next_reads(*batch, read);
-  if (reply.code == ReplyCode::kOk && reply.symbol.size() != batch->get_options().reply_bytes) return false;
+  if (reply.code == ReplyCode::kOk &&
+      reply.symbol.size() != batch->get_options().get_table(*attempt.target).reply_bytes)
+    return false;
   const bool was_outstanding = batch->is_outstanding(read);
   sender_.finish_read(read);
   if (!was_outstanding) return discard_reply();

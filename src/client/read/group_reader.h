@@ -47,6 +47,8 @@ class GroupReader final : private PlanListener {
 
   // Fills the exclusions of `request`, and returns whether they include a suspect member.
   bool fill_exclusions(const ReadBatch& batch, Duration now, PlanRequest& request);
+  // Lists the tables that `batch` has targets of, and makes the items of `request` refer to that list.
+  void fill_tables(ReadBatch& batch, PlanRequest& request);
   void request_plan(ReadBatch& batch);
   bool handle_plan(BatchId batch_id, const PlanReply& plan) override;
   bool apply_plan(ReadBatch& batch, const PlanReply& plan);
@@ -68,7 +70,9 @@ class GroupReader final : private PlanListener {
   std::unique_ptr<Timer> queue_timer_;
   std::deque<BatchId> queued_batches_;
   std::deque<PendingPlan> pending_plans_;  // In the order sent.
-  PlanRequest plan_request_;               // Kept only for the capacity of its vectors.
+  // Both are kept only for their memory.
+  PlanRequest plan_request_;
+  std::vector<uint16_t> plan_table_indexes_;
 };
 
 }  // namespace batchstore::client

@@ -14,59 +14,87 @@ constexpr size_t kPrefetchedOutputBytes = 512;
 constexpr size_t kMaxIdsOfSingleTurn = 65536;
 constexpr size_t kIdsPerTurn = 512;
 
+ReadOptions make_read_options(const ClientContext& context,
+                              std::span<const std::shared_ptr<const TableContext>> tables,
+                              bool is_background) {
+  ReadOptions options{.is_background = is_background,
+                      .uses_cache = context.options.cache_bytes != 0 && !is_background,
+                      .allows_copies = !is_background};
+  options.tables.reserve(tables.size());
+  for (const auto& table : tables) options.tables.push_back({table, get_record_bytes(table->row_bytes)});
+  return options;
+}
+
 }  // namespace
 
-void LookupCall::start() {
-  const TableContext& table = get_table();
-  const std::span<const int64_t> ids = arguments_.ids;
-  const size_t first_index = located_count_;
-  located_count_ =
-      ids.size() <= kMaxIdsOfSingleTurn ? ids.size() : std::min(ids.size(), first_index + kIdsPerTurn);
-  Status status =
-      validate_buffer_sizes(table.row_bytes, ids.size(), arguments_.rows.size(), arguments_.versions.size());
-  if (status.ok()) status = validate_ids(table.spec, ids.first(located_count_), first_index);
-  if (!status.ok()) return finish(std::move(status));
-  ClientContext& context = get_context();
-  if (context.options.deduplicate) repeats_.add_ids(ids, first_index, located_count_);
-  if (first_index == 0) reserve_targets(ids.size());
-  for (size_t index = first_index; index < located_count_; ++index) {
-    if (repeats_.is_repeat(index)) continue;
+LookupCall::LookupCall(ClientContext& context, const GroupClients& groups,
+                       std::span<const std::shared_ptr<const TableContext>> tables,
+                       std::span<const TableRows> lookups, const LookupOptions& options,
+                       StatusCallback on_complete)
+    : ReadCall(context, groups, make_read_options(context, tables, options.is_background),
+               std::move(on_complete)),
+      options_(options) {
+  size_t output_bytes = 0;
+  lookups_.reserve(lookups.size());
+  for (const TableRows& lookup : lookups) {
+    lookups_.push_back({lookup.ids, lookup.rows, lookup.versions, tables[lookups_.size()]->row_bytes});
+    id_count_ += lookup.ids.size();
+    output_bytes += lookup.rows.size();
+  }
+  has_large_output_ = output_bytes >= kMinLargeOutputBytes;
+  if (options.timing.phases != nullptr) get_phase_timer().start_probe();
+  get_phase_timer().add_queue_time(options.timing.queue_time, options.timing.late_time);
+}
+
+Status LookupCall::locate_rows(size_t max_count) {
+  const auto table_index = static_cast<uint16_t>(next_table_index_);
+  const TableContext& table = get_table(table_index);
+  auto& [ids, rows, versions, row_bytes, repeats] = lookups_[table_index];
+  const size_t first_index = next_id_index_;
+  const size_t end_index = std::min(ids.size(), first_index + max_count);
+  Status status = validate_buffer_sizes(row_bytes, ids.size(), rows.size(), versions.size());
+  if (status.ok()) status = validate_ids(table.spec, ids.first(end_index), first_index);
+  if (!status.ok()) return status;
+  if (table_index == 0 && first_index == 0) reserve_targets(std::min(id_count_, kMaxCallIds));
+  if (get_context().options.deduplicate && ids.size() > 1) repeats.add_ids(ids, first_index, end_index);
+  for (size_t index = first_index; index < end_index; ++index) {
+    if (repeats.is_repeat(index)) continue;
     const auto id = static_cast<uint64_t>(ids[index]);
     const RowLocation row = table.placement.locate_row(id);
     const Position position = table.layout->get_plain_position(row.pattern, row.slot);
-    add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index, id);
+    add_target(row.group, {row.stripe, static_cast<uint16_t>(row.pattern), position, row.slot, table_index},
+               index, id);
   }
-  if (located_count_ < ids.size()) return defer_start();
-  context.statistics.requested_rows += ids.size();
-  submit_targets();
+  next_table_index_ += end_index == ids.size() ? 1 : 0;
+  next_id_index_ = end_index == ids.size() ? 0 : end_index;
+  return {};
 }
 
-MutableBytes LookupCall::get_output(size_t index) const {
-  return arguments_.rows.subspan(index * get_table().row_bytes, get_table().row_bytes);
+void LookupCall::start() {
+  const bool needs_one_turn = id_count_ <= kMaxIdsOfSingleTurn;
+  do {
+    if (Status status = locate_rows(needs_one_turn ? id_count_ : kIdsPerTurn); !status.ok())
+      return finish(std::move(status));
+  } while (needs_one_turn && next_table_index_ < lookups_.size());
+  if (next_table_index_ < lookups_.size()) return defer_start();
+  get_context().statistics.requested_rows += id_count_;
+  submit_targets();
 }
 
 void LookupCall::stop() {
   fence_non_temporal_stores();
-  if (arguments_.generations != nullptr) arguments_.generations->intersect_with(get_generations());
+  if (options_.generations != nullptr) options_.generations->intersect_with(get_generations());
   ReadCall::stop();
 }
 
-Status LookupCall::get_final_status() const {
-  if (!unwritten_id_) return {};
-  return {ErrorCode::kUnwrittenRow,
-          fmt::format("row {} of table '{}' was never written", *unwritten_id_, get_table().spec.name)};
-}
-
-bool LookupCall::has_large_output() const { return arguments_.rows.size() >= kMinLargeOutputBytes; }
-
 void LookupCall::write_output(MutableBytes output, Bytes content) const {
-  if (has_large_output()) return copy_non_temporal(output, content);
+  if (has_large_output_) return copy_non_temporal(output, content);
   std::memcpy(output.data(), content.data(), output.size());
 }
 
 void LookupCall::prefetch_output(const ReadAttempt& attempt) const {
-  const Bytes output(attempt.buffer, get_table().row_bytes);
-  if (attempt.set_size > 1 || !has_large_output()) {
+  const Bytes output(attempt.buffer, get_lookup(*attempt.target).row_bytes);
+  if (attempt.set_size > 1 || !has_large_output_) {
     return prefetch_bytes(output.first(std::min(output.size(), kPrefetchedOutputBytes)));
   }
   // Only the partial cache lines at both ends get ordinary stores.
@@ -79,7 +107,7 @@ Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes 
   const RowTrailer trailer = read_trailer(symbol);
   attempt.trailer.version ^= trailer.version;
   attempt.trailer.hash ^= trailer.hash;
-  const MutableBytes content(attempt.buffer, get_table().row_bytes);
+  const MutableBytes content(attempt.buffer, get_lookup(*attempt.target).row_bytes);
   if (attempt.set_size == 1) return symbol.first(content.size());
   if (attempt.received_count == 0) {
     std::memcpy(content.data(), symbol.data(), content.size());
@@ -90,28 +118,31 @@ Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes 
 }
 
 bool LookupCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
-  const TableSpec& table = get_table().spec;
+  const TableSpec& table = get_table(attempt.target->item.table_index).spec;
   if (attempt.trailer.version == 0 && table.is_imported_row(attempt.target->row)) return false;
   return verify_row(table.get_hash_id(), attempt.target->row, content, attempt.trailer);
 }
 
+// Fills the output of the target's id and of its repeats.
 void LookupCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
-  deliver_row(attempt.target->index, content, attempt.trailer.version);
-}
-
-void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
-  const TableSpec& table = get_table().spec;
+  const ReadTarget& target = *attempt.target;
+  const TableLookup& lookup = get_lookup(target);
+  const Version version = attempt.trailer.version;
+  uint32_t index = target.index;
   if (version == 0) {
-    if (table.options.unwritten_rows == UnwrittenRows::kError && !unwritten_id_)
-      unwritten_id_ = arguments_.ids[index];
-    fill_initial_content(table.options, static_cast<uint64_t>(arguments_.ids[index]), get_output(index));
-    content = get_output(index);
+    const TableSpec& table = get_table(target.item.table_index).spec;
+    if (table.options.unwritten_rows == UnwrittenRows::kError && unwritten_status_.ok()) {
+      unwritten_status_ = {ErrorCode::kUnwrittenRow,
+                           fmt::format("row {} of table '{}' was never written", target.row, table.name)};
+    }
+    fill_initial_content(table.options, target.row, get_output(lookup, index));
+    content = get_output(lookup, index);
   }
   do {
-    const MutableBytes output = get_output(index);
+    const MutableBytes output = get_output(lookup, index);
     if (output.data() != content.data()) write_output(output, content);
-    if (!arguments_.versions.empty()) arguments_.versions[index] = version;
-    index = repeats_.get_next(index);
+    if (!lookup.versions.empty()) lookup.versions[index] = version;
+    index = lookup.repeats.get_next(index);
   } while (index != RepeatIndex::kEnd);
 }
 

@@ -22,7 +22,12 @@ ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptio
       context_(context),
       groups_(groups),
       options_(std::move(options)),
-      parts_(std::max<size_t>(groups.size(), options_.table->group_count)) {
+      parts_(groups.size()) {
+  for (const ReadTable& table : options_.tables) {
+    options_.max_reply_bytes = std::max(options_.max_reply_bytes, table.reply_bytes);
+    parts_.resize(std::max<size_t>(parts_.size(), table.context->group_count));
+  }
+  flow_entry_.parts = parts_;
   options_.phase_timer = &phase_timer_;
   for (GroupId group = 0; group < parts_.size(); ++group) {
     parts_[group].options = &options_;
@@ -38,7 +43,8 @@ void ReadCall::reserve_targets(size_t target_count) {
 }
 
 void ReadCall::submit_targets() {
-  options_.extent_check = make_extent_check(get_table().spec, end_row_);
+  for (ReadTable& table : options_.tables)
+    table.extent_check = make_extent_check(table.context->spec, table.end_row);
   options_.call = get_id();
   options_.start_time = get_start_time();
   options_.deadline = get_deadline();
@@ -113,12 +119,18 @@ Status ReadCall::describe_delay() const {
   return status;
 }
 
+std::string ReadCall::describe_tables() const {
+  const size_t other_count = options_.tables.size() - 1;
+  return fmt::format("table '{}'{}", get_table().spec.name,
+                     other_count == 0 ? "" : fmt::format(" and {} more", other_count));
+}
+
 Status ReadCall::describe_timeout() const {
   const std::string phases = describe_phases(phase_timer_.get_phases());
   if (options_.target_count == 0) {
     return {ErrorCode::kTimeout,
-            fmt::format("timed out locating the rows of table '{}'; use a longer timeout or fewer ids; {}",
-                        get_table().spec.name, phases)};
+            fmt::format("timed out locating the rows of {}; use a longer timeout or fewer ids; {}",
+                        describe_tables(), phases)};
   }
   Status status = describe_delay();
   if (repeat_count_ != 0) {
@@ -127,8 +139,8 @@ Status ReadCall::describe_timeout() const {
   }
   size_t done_count = 0;
   for (const ReadPart& part : parts_) done_count += part.done_count;
-  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}; {}", done_count,
-                               options_.target_count, get_table().spec.name, status.message, phases);
+  status.message = fmt::format("timed out after reading {} of {} rows of {}: {}; {}", done_count,
+                               options_.target_count, describe_tables(), status.message, phases);
   return status;
 }
 

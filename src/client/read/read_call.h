@@ -11,13 +11,16 @@ class ReadCall : public Call, protected ReadSink {
            StatusCallback on_complete);
 
   ClientContext& get_context() const { return context_; }
-  const TableContext& get_table() const { return *options_.table; }
-  size_t get_reply_bytes() const { return options_.reply_bytes; }
+  const TableContext& get_table(size_t table_index = 0) const {
+    return *options_.tables[table_index].context;
+  }
+  size_t get_max_reply_bytes() const { return options_.max_reply_bytes; }
   PhaseTimer& get_phase_timer() { return phase_timer_; }
   void reserve_targets(size_t target_count);
   void add_target(GroupId group, const PlanItem& item, size_t index, uint64_t row = 0) {
     parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
-    end_row_ = std::max(end_row_, row + 1);
+    uint64_t& end_row = options_.tables[item.table_index].end_row;
+    end_row = std::max(end_row, row + 1);
   }
   void submit_targets();
   void stop() override;
@@ -37,6 +40,7 @@ class ReadCall : public Call, protected ReadSink {
   void complete_part(Status result) override;
   Status describe_timeout() const override;
   Status describe_delay() const;
+  std::string describe_tables() const;
 
   ClientContext& context_;
   const GroupClients& groups_;
@@ -44,7 +48,6 @@ class ReadCall : public Call, protected ReadSink {
   ReadOptions options_;
   std::vector<ReadPart> parts_;  // By group.
   FlowController::Entry flow_entry_{options_, parts_};
-  uint64_t end_row_ = 0;  // The highest row of a target, plus 1.
   size_t open_part_count_ = 0;
   GenerationRange generations_;  // Common to all plans since start_parts.
   uint32_t repeat_count_ = 0;

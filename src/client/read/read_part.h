@@ -18,9 +18,9 @@ using BatchId = uint64_t;
 
 // One row or symbol to read.
 struct ReadTarget {
-  PlanItem item;
+  PlanItem item;              // Its table_index is into ReadOptions::tables.
   uint64_t row = 0;           // Of a lookup.
-  uint32_t index = 0;         // Into the call's ids or stripes.
+  uint32_t index = 0;         // Into its table's ids or stripes.
   bool has_waited = false;    // For another lookup's read. It does not join a second one.
   cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
 };
@@ -44,16 +44,26 @@ struct ReadAttempt {
   bool has_conflict = false;  // Two symbols disagree on the version of a row.
 };
 
+struct ReadTable {
+  std::shared_ptr<const TableContext> context;
+  size_t reply_bytes = 0;  // Of each symbol.
+  uint64_t end_row = 0;    // The highest row of a target, plus 1.
+  ExtentCheck extent_check;
+};
+
 // Constant from when a call submits its targets.
 struct ReadOptions {
-  std::shared_ptr<const TableContext> table;
-  size_t reply_bytes = 0;  // Of each symbol.
+  const ReadTable& get_table(const ReadTarget& target) const { return tables[target.item.table_index]; }
+  PoolId get_pool() const { return tables[0].context->spec.pool; }
+  uint32_t count_positions() const { return tables[0].context->layout->get_parameters().position_count; }
+
+  absl::InlinedVector<ReadTable, 1> tables;  // At least one, and all of one pool.
+  size_t max_reply_bytes = 0;
   bool with_versions = false;
   bool is_background = false;
   bool uses_cache = false;
   bool allows_copies = false;
   std::optional<Position> excluded_position;
-  ExtentCheck extent_check;
   CallId call = 0;
   PhaseTimer* phase_timer = nullptr;
   Duration start_time{};
@@ -71,7 +81,7 @@ class ReadSink {
   virtual std::byte* get_output_address(const ReadTarget& /*target*/) const { return nullptr; }
   // Starts to load the memory that the next symbol of `attempt` will be written to.
   virtual void prefetch_output(const ReadAttempt& /*attempt*/) const {}
-  // XORs in the symbol of `position`, which has ReadOptions::reply_bytes bytes. Returns the content decoded
+  // XORs in the symbol of `position`, which has ReadTable::reply_bytes bytes. Returns the content decoded
   // so far, which may alias `symbol`.
   virtual Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
   // For both, `content` is the result of add_symbol for the last symbol of the recovery set.
@@ -86,7 +96,7 @@ class ReadSink {
 // A call's targets in one group.
 struct ReadPart {
   RowKey get_row_key(const ReadTarget& target) const {
-    return {target.item.stripe, options->table->spec.id, target.item.slot};
+    return {target.item.stripe, options->get_table(target).context->spec.id, target.item.slot};
   }
   void complete_target(const ReadAttempt& attempt, Bytes content) {
     sink->deliver_attempt(attempt, content);
@@ -94,7 +104,7 @@ struct ReadPart {
   }
   // Both are for lookups only.
   MutableBytes get_row_output(const ReadTarget& target) const {
-    return {sink->get_output_address(target), options->table->row_bytes};
+    return {sink->get_output_address(target), options->get_table(target).context->row_bytes};
   }
   void complete_in_place(ReadTarget& target, Version version) {
     complete_target({.target = &target, .trailer = {.version = version}}, get_row_output(target));

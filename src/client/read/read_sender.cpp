@@ -7,14 +7,22 @@ namespace {
 constexpr size_t kMinReplyCost = 1024;
 
 auto get_shared_fields(const ReadRequest& request) {
-  return std::tie(request.table, request.position, request.with_versions, request.is_hedge, request.is_bulk,
-                  request.term, request.read_index);
+  return std::tie(request.position, request.with_versions, request.is_hedge, request.is_bulk, request.term,
+                  request.read_index);
 }
 
 size_t count_reads(const ReadRequest& request) { return request.items.size() + request.copy_items.size(); }
 
+// Makes `table` that of the items from `first_item` on.
+void set_table(ReadRequest& request, size_t first_item, TableId table) {
+  if (first_item == 0) request.table = table;
+  if (table != (request.table_changes.empty() ? request.table : request.table_changes.back().table))
+    request.table_changes.push_back({static_cast<uint32_t>(first_item), table});
+}
+
 void clear_reads(ReadRequest& request) {
   request.items.clear();
+  request.table_changes.clear();
   request.pins.clear();
   request.copy_items.clear();
 }
@@ -35,7 +43,6 @@ void ReadSender::send_reads(ReadBatch& batch, const Options& options,
     if (!servers_.contains(server) || !servers_.get_server_link(server).open()) on_unreachable(read);
   }
   link_reads(batch, options.first_read);
-  request_.table = batch.get_options().table->spec.id;
   request_.with_versions = batch.get_options().with_versions;
   request_.is_hedge = options.first_read != 0;
   request_.is_bulk = batch.get_part().lane == Lane::kBulk;
@@ -81,6 +88,8 @@ void ReadSender::send_server_reads(ReadBatch& batch, ServerId server, const Opti
     for (const Pin& pin : std::ranges::equal_range(batch.plan.pins, attempt.item, {}, &Pin::item)) {
       request_.pins.push_back({static_cast<uint32_t>(request_.items.size()), pin.slot, pin.version});
     }
+    set_table(request_, request_.items.size(),
+              batch.get_options().get_table(*attempt.target).context->spec.id);
     request_.items.push_back({tag, attempt.target->item.stripe, batch.plan.round + read.round_offset});
   }
   flush_request(batch, server, options);
@@ -90,8 +99,8 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   if (request_reads_.empty()) return;
   PeerLink& link = servers_.get_server_link(server);
   ServerPath& path = paths_[server];
-  const size_t reply_bytes =
-      std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + batch.get_options().reply_bytes, kMinReplyCost);
+  const size_t reply_bytes = std::max(
+      kFrameOverheadBytes + kSymbolReplyHeadBytes + batch.get_options().max_reply_bytes, kMinReplyCost);
   const size_t outstanding_bytes = (path.outstanding_count + request_reads_.size()) * reply_bytes;
   // Only repeated losses justify a stream. After an outage, all clients would open one to every server.
   request_.is_datagram =
@@ -130,6 +139,9 @@ void ReadSender::hold_request(ServerId server, Urgency urgency) {
     pin.item += static_cast<uint32_t>(held.items.size());
     held.pins.push_back(pin);
   }
+  if (!request_.items.empty()) set_table(held, held.items.size(), request_.table);
+  for (const TableChange& change : request_.table_changes)
+    set_table(held, held.items.size() + change.first_item, change.table);
   held.items.insert(held.items.end(), request_.items.begin(), request_.items.end());
   held.copy_items.insert(held.copy_items.end(), request_.copy_items.begin(), request_.copy_items.end());
   held.lifetime = std::max(held.lifetime, request_.lifetime);

@@ -19,6 +19,8 @@ bool is_restored_after(const GroupView& view, TableId table, Epoch epoch) {
 
 bool is_well_formed(const ReadRequest& request) {
   return request.items.size() + request.copy_items.size() <= kMaxPlanItems &&
+         std::ranges::is_sorted(request.table_changes, {}, &TableChange::first_item) &&
+         (request.table_changes.empty() || request.table_changes.back().first_item < request.items.size()) &&
          std::ranges::is_sorted(request.pins, {}, &Pin::item) &&
          std::ranges::all_of(request.pins, [&](const Pin& pin) {
            return pin.item < request.items.size() && pin.slot < kMaxSlots;
@@ -30,7 +32,6 @@ bool is_well_formed(const ReadRequest& request) {
 bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, request_) || !is_well_formed(request_)) return false;
   const Header header{.destination = {connection, request_.is_datagram},
-                      .table = request_.table,
                       .position = request_.position,
                       .with_versions = request_.with_versions,
                       .is_hedge = request_.is_hedge,
@@ -47,26 +48,37 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   return true;
 }
 
-ReplyCode ReadService::check_access(const Header& header) const {
+ReplyCode ReadService::check_access(const Header& header, TableId table_id) const {
   if (!context_.session.is_serving() || header.position != context_.state.get_position()) {
     return ReplyCode::kUnavailable;
   }
-  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
-  if (table == nullptr) return context_.state.get_tables().get_missing_table_code(header.table);
+  const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+  if (table == nullptr) return context_.state.get_tables().get_missing_table_code(table_id);
   // The client would attribute a restored symbol to the plan's side of the restore.
-  if (is_restored_after(context_.state.get_view(), header.table, get_stamp_epoch(header.read_index)))
+  if (is_restored_after(context_.state.get_view(), table_id, get_stamp_epoch(header.read_index)))
     return ReplyCode::kRetry;
   return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
 }
 
 void ReadService::add_symbol_reads(const Header& header) {
+  TableChange current{0, request_.table};
+  for (const TableChange& next : request_.table_changes) {
+    add_table_reads(header, current.table, current.first_item, next.first_item);
+    current = next;
+  }
+  add_table_reads(header, current.table, current.first_item, request_.items.size());
+  submit_open_run();
+}
+
+void ReadService::add_table_reads(const Header& header, TableId table_id, size_t first_index,
+                                  size_t end_index) {
   // The plan's view may have switched the table to a snapshot.
   const bool may_be_restored = get_stamp_epoch(header.read_index) > context_.get_epoch() &&
-                               context_.state.get_view().has_pending_restore(header.table);
-  const ReplyCode access = may_be_restored ? ReplyCode::kRetry : check_access(header);
-  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
-  auto pin = request_.pins.begin();
-  for (size_t index = 0; index < request_.items.size(); ++index) {
+                               context_.state.get_view().has_pending_restore(table_id);
+  const ReplyCode access = may_be_restored ? ReplyCode::kRetry : check_access(header, table_id);
+  const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+  auto pin = std::ranges::lower_bound(request_.pins, first_index, {}, &Pin::item);
+  for (size_t index = first_index; index < end_index; ++index) {
     const ReadItem& requested = request_.items[index];
     const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, requested.stripe);
     Item item{requested.tag};
@@ -75,13 +87,11 @@ void ReadService::add_symbol_reads(const Header& header) {
         item.pins.push_back(*pin);
     }
     if (is_valid) {
-      add_read(header, {requested.round, {header.table, requested.stripe}}, std::move(item),
-               table->record_bytes);
+      add_read(header, {requested.round, {table_id, requested.stripe}}, std::move(item), table->record_bytes);
     } else {
       send_error(header, requested.tag, access == ReplyCode::kOk ? ReplyCode::kInvalidArgument : access);
     }
   }
-  submit_open_run();
 }
 
 // A read passes the gate only once its copy is here, so that its token is spent when its reply leaves.
@@ -97,22 +107,23 @@ void ReadService::add_copy_reads(const Header& header) {
   submit_open_run();
 }
 
-size_t ReadService::count_free_slots(ConnectionId connection, size_t reply_bytes) const {
+ReadService::FreeSpace ReadService::measure_free_space(ConnectionId connection) const {
   const size_t max_read_count = gate_.get_budget().queued_reads;
   const size_t queued_bytes = context_.environment.network.get_queued_bytes(connection);
-  if (device_read_count_ >= max_read_count || queued_bytes > kMaxQueuedReplyBytes) return 0;
-  return std::min(max_read_count - device_read_count_,
-                  (kMaxQueuedReplyBytes - queued_bytes) / (kSymbolReplyHeadBytes + reply_bytes) + 1);
+  return {max_read_count - std::min(device_read_count_, max_read_count),
+          kMaxQueuedReplyBytes - std::min(queued_bytes, kMaxQueuedReplyBytes)};
 }
 
 void ReadService::add_read(const Header& header, const ReadRun::GrantedRead& read, Item item,
                            size_t reply_bytes) {
-  if (free_slot_count_ == 0) {
+  if (free_space_.read_count == 0 || free_space_.byte_count == 0) {
     submit_open_run();
-    free_slot_count_ = count_free_slots(header.destination.connection, reply_bytes);
-    if (free_slot_count_ == 0) return send_refusal(header, item.tag, Admission::kQueueFull);
+    free_space_ = measure_free_space(header.destination.connection);
+    if (free_space_.read_count == 0 || free_space_.byte_count == 0)
+      return send_refusal(header, item.tag, Admission::kQueueFull);
   }
-  --free_slot_count_;
+  --free_space_.read_count;
+  free_space_.byte_count -= std::min(free_space_.byte_count, kSymbolReplyHeadBytes + reply_bytes);
   if (header.is_hedge) {
     const Admission admission = gate_.admit_hedge(header.term, read.stripe);
     return admission == Admission::kPassed ? serve_item(header, read.stripe, std::move(item))
@@ -132,7 +143,7 @@ void ReadService::add_read(const Header& header, const ReadRun::GrantedRead& rea
 }
 
 void ReadService::submit_open_run() {
-  free_slot_count_ = 0;
+  free_space_ = {};
   if (Run* const run = std::exchange(open_run_, nullptr))
     run->reads.empty() ? release_run(*run) : gate_.submit_run(*run);
 }
@@ -165,23 +176,32 @@ void ReadService::serve_reads(Run& run, size_t first_index, size_t count) {
   if (!is_handling_request_) replies_.flush_replies();
 }
 
+const TableEntry* ReadService::find_plain_table(const Header& header, TableId table_id) const {
+  // The view can change while a run waits for its tokens.
+  if (header.with_versions || check_access(header, table_id) != ReplyCode::kOk ||
+      context_.state.has_unfinished_restore(table_id))
+    return nullptr;
+  const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+  return table->spec.is_snapshot() ? nullptr : table;
+}
+
 void ReadService::send_cached_symbols(const Run& run, size_t first_index, size_t count) {
   const Header& header = run.header;
   unserved_indexes_.clear();
-  const TableEntry* table = context_.state.get_tables().find_visible_table(header.table);
-  // The view can change while a run waits for its tokens.
-  if (run.items[first_index].copy != 0 || header.with_versions || check_access(header) != ReplyCode::kOk ||
-      table->spec.is_snapshot() || context_.state.has_unfinished_restore(header.table)) {
+  if (run.items[first_index].copy != 0) {
     unserved_indexes_.resize(count);
     return std::iota(unserved_indexes_.begin(), unserved_indexes_.end(), first_index);
   }
   SymbolStore& store = replica_.get_store();
   const DeltaLedger& ledger = context_.state.get_ledger();
   for (const ReadRun::GrantedRead& read : std::span(run.reads).subspan(first_index, count))
-    store.prefetch_cached_symbol(header.table, read.stripe.stripe);
+    store.prefetch_cached_symbol(read.stripe.table, read.stripe.stripe);
+  const TableEntry* table = nullptr;
   for (size_t index = first_index; index < first_index + count; ++index) {
     const StripeKey stripe = run.reads[index].stripe;
-    const bool is_plain = run.items[index].pins.empty() && !ledger.has_deltas(stripe);
+    if (index == first_index || stripe.table != run.reads[index - 1].stripe.table)
+      table = find_plain_table(header, stripe.table);
+    const bool is_plain = table != nullptr && run.items[index].pins.empty() && !ledger.has_deltas(stripe);
     const Bytes symbol =
         is_plain ? store.find_cached_symbol(stripe.table, stripe.stripe, ReadMode::kCached) : Bytes();
     if (symbol.empty()) {
@@ -204,7 +224,7 @@ void ReadService::serve_item(const Header& header, StripeKey stripe, Item item) 
                        [this, header, stripe, item = std::move(item)](const TableEntry* table, Bytes stored) {
                          --device_read_count_;
                          // The view can change while a read waits for its token or for the device.
-                         const ReplyCode access = check_access(header);
+                         const ReplyCode access = check_access(header, stripe.table);
                          if (access != ReplyCode::kOk) return send_error(header, item.tag, access);
                          table != nullptr ? send_symbol(header, stripe, item, *table, stored)
                                           : send_error(header, item.tag, ReplyCode::kUnavailable);

@@ -29,7 +29,6 @@ class ReadService {
   // What the items of one request share.
   struct Header {
     ReplySender::Destination destination;
-    TableId table = 0;
     Position position = 0;
     bool with_versions = false;
     bool is_hedge = false;
@@ -47,6 +46,12 @@ class ReadService {
     std::vector<Pin> pins;  // Those of rows in this server's symbol.
   };
 
+  // Of the device's queue, and of a connection's.
+  struct FreeSpace {
+    size_t read_count = 0;
+    size_t byte_count = 0;
+  };
+
   struct Run final : ReadRun {
     explicit Run(ReadService& owner) : service(owner) {}
     void finish_reads(size_t first_index, size_t count, Admission admission) override {
@@ -58,13 +63,16 @@ class ReadService {
     std::vector<Item> items;  // One per element of `reads`.
   };
 
-  ReplyCode check_access(const Header& header) const;
+  ReplyCode check_access(const Header& header, TableId table_id) const;
+  // Returns the table if its stored symbols are what `header` asks for, unless they have deltas or pins.
+  const TableEntry* find_plain_table(const Header& header, TableId table_id) const;
   void add_symbol_reads(const Header& header);
+  // Adds request_.items from `first_index` to `end_index`.
+  void add_table_reads(const Header& header, TableId table_id, size_t first_index, size_t end_index);
   void add_copy_reads(const Header& header);
   // Adds a read to open_run_, or answers it.
   void add_read(const Header& header, const ReadRun::GrantedRead& read, Item item, size_t reply_bytes);
-  // Returns how many more reads the device's queue and the connection's have room for.
-  size_t count_free_slots(ConnectionId connection, size_t reply_bytes) const;
+  FreeSpace measure_free_space(ConnectionId connection) const;
   void submit_open_run();
   void release_run(Run& run);
 
@@ -88,8 +96,8 @@ class ReadService {
   ReplySender replies_{context_.environment.runtime, context_.environment.network};
   std::deque<Run> runs_;
   std::vector<Run*> free_runs_;
-  Run* open_run_ = nullptr;     // Not submitted yet.
-  size_t free_slot_count_ = 0;  // For open_run_.
+  Run* open_run_ = nullptr;  // Not submitted yet.
+  FreeSpace free_space_;     // That is left for open_run_.
   bool is_handling_request_ = false;
   size_t device_read_count_ = 0;
   // The rest is kept only for its memory.

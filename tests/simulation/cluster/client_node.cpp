@@ -45,14 +45,26 @@ absl::Status ClientNode::start_program(Process& process) {
 
 CallId ClientNode::start_read(RecordedTable& table, std::vector<int64_t> ids, Duration timeout,
                               StatusCallback on_complete) {
-  auto owner = std::make_unique<RowCall>(table, std::move(ids));
-  RowCall& call = *owner;
-  TableSpec spec = table.spec;
-  spec.options.unwritten_rows = UnwrittenRows::kZeros;  // Version 0 is an observation like any other.
-  return core_->get_rows(spec, call.ids, call.rows, call.versions, get_deadline(timeout),
-                         [this, owner = std::move(owner), start_time = get_true_time(),
+  return start_reads({{&table, std::move(ids)}}, timeout, std::move(on_complete));
+}
+
+CallId ClientNode::start_reads(std::vector<std::pair<RecordedTable*, std::vector<int64_t>>> lookups,
+                               Duration timeout, StatusCallback on_complete) {
+  auto calls = std::make_unique<std::deque<RowCall>>();
+  std::deque<TableSpec> specs;
+  std::vector<TableRows> table_rows;
+  for (auto& [table, ids] : lookups) {
+    RowCall& call = calls->emplace_back(*table, std::move(ids));
+    // Version 0 is an observation like any other.
+    specs.emplace_back(table->spec).options.unwritten_rows = UnwrittenRows::kZeros;
+    table_rows.push_back({&specs.back(), call.ids, call.rows, call.versions});
+  }
+  return core_->get_rows(table_rows, {}, get_deadline(timeout),
+                         [this, calls = std::move(calls), start_time = get_true_time(),
                           on_complete = std::move(on_complete)](const Status& status) mutable {
-                           if (status.ok()) record_read(*owner, start_time);
+                           for (RowCall& call : *calls) {
+                             if (status.ok()) record_read(call, start_time);
+                           }
                            if (!status.ok()) spdlog::debug("a read failed: {}", status.message);
                            on_complete(status);
                          });

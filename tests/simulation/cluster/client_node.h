@@ -23,6 +23,9 @@ class ClientNode final : public Node {
 
   CallId start_read(RecordedTable& table, std::vector<int64_t> ids, Duration timeout,
                     StatusCallback on_complete);
+  // One lookup of several tables of one pool.
+  CallId start_reads(std::vector<std::pair<RecordedTable*, std::vector<int64_t>>> lookups, Duration timeout,
+                     StatusCallback on_complete);
   // The ids must be distinct, except with kAdd. A compare-and-set expects the newest version that any client
   // has seen. An add requires that RecordedRow::add_count is below the limit of the codec.
   CallId start_write(RecordedTable& table, WriteKind kind, std::vector<int64_t> ids, Duration timeout,

@@ -100,7 +100,7 @@ TEST_F(ReusedTableId, IsNotReadThroughTheEarlierTablesHandle) {
   });
   Buffer storage;
   const PlanRequestBatch request = make_request_batch(
-      {.request_id = 1, .table = table_->spec.id, .creation_id = table_->spec.creation_id + 1}, storage);
+      {.request_id = 1, .tables = {{table_->spec.id, table_->spec.creation_id + 1}}}, storage);
   for (const NodeConfig& node : cluster_->config.coordinators)
     cluster_->message_client.send(node.address, request);
   run_for(100ms);
@@ -125,7 +125,7 @@ TEST_F(PipelinedLookups, ReceiveEachChangeOnce) {
   read_row(kRow);
   Buffer storage;
   PlanRequestBatch request = make_request_batch(
-      {.request_id = 1, .table = table_->spec.id, .change_log_id = change_log_id, .cache_cursor = 1},
+      {.request_id = 1, .tables = {{table_->spec.id}}, .change_log_id = change_log_id, .cache_cursor = 1},
       storage);
   for (; request.first_request_id <= 3; ++request.first_request_id) {
     write_row(WriteKind::kPut, kRow, 1);

@@ -119,7 +119,7 @@ void Workload::start_workers(const WorkloadOptions& options) {
 
 void Workload::schedule_call(Worker& worker) {
   worker.call = 0;
-  worker.table = nullptr;
+  worker.tables.clear();
   worker.is_active = is_running_;
   if (!is_running_) return;
   // Mostly short think times, which make requests to one row race, and some long ones.
@@ -147,7 +147,7 @@ void Workload::schedule_call(Worker& worker) {
     const bool is_write = random_.draw_boolean(worker.write_probability);
     if (!snapshots_.allows_call(*target.table, is_write) || (is_dropped && random_.draw_boolean(0.9)))
       return schedule_call(worker);
-    worker.table = target.table;
+    worker.tables = {target.table};
     is_write ? start_write(worker, target, timeout) : start_read(worker, target, timeout);
   });
 }
@@ -191,17 +191,35 @@ std::vector<std::vector<int64_t>> Workload::draw_lookups(const Worker& worker, c
 
 void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   std::vector<std::vector<int64_t>> lookups = draw_lookups(worker, target);
-  const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
-  const auto on_complete = [this, &worker, &target, is_dropped,
+  bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
+  // Some lookups also read other tables of the pool, or the same table again.
+  std::vector<const Target*> other_targets;
+  while (random_.draw_boolean(0.3)) {
+    const Target& other = targets_[random_.draw_index(targets_.size())];
+    if (other.table->spec.pool != target.table->spec.pool ||
+        !snapshots_.allows_call(*other.table, /*is_write=*/false) ||
+        (other.table->may_be_dropped && random_.draw_boolean(0.7)))
+      continue;
+    other_targets.push_back(&other);
+    worker.tables.push_back(other.table);
+    is_dropped |= std::ranges::count(dropped_tables_, other.table->spec.id) != 0;
+  }
+  const auto on_complete = [this, &worker, is_dropped,
                             open_count = std::make_shared<size_t>(lookups.size())](const Status& status) {
     if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
-    const bool is_permitted =
-        status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
+    const bool is_permitted = status.code == ErrorCode::kNotFound
+                                  ? std::ranges::any_of(worker.tables, &RecordedTable::may_be_dropped)
+                                  : !options_.must_reads_succeed;
     if (!status.ok() && !is_permitted) cluster_.monitor.report_violation("a read failed: " + status.message);
     if (--*open_count == 0) schedule_call(worker);
   };
-  for (std::vector<int64_t>& ids : lookups)
-    worker.call = worker.client->start_read(*target.table, std::move(ids), timeout, on_complete);
+  for (std::vector<int64_t>& ids : lookups) {
+    std::vector<std::pair<RecordedTable*, std::vector<int64_t>>> parts = {{target.table, std::move(ids)}};
+    for (const Target* other : other_targets)
+      parts.emplace(parts.begin() + random_.draw_integer(0, 1), other->table,
+                    draw_ids(*other, random_.draw_integer(1, 6)));
+    worker.call = worker.client->start_reads(std::move(parts), timeout, on_complete);
+  }
 }
 
 void Workload::start_write(Worker& worker, Target& target, Duration timeout) {

@@ -48,7 +48,7 @@ class Workload {
     bool reads_in_bulk = false;
     bool manages_snapshots = false;
     bool uses_optimizer_state = false;
-    const RecordedTable* table = nullptr;  // Of the read or write in progress.
+    std::vector<const RecordedTable*> tables;  // Of the read or write in progress.
   };
   struct Target {
     RecordedTable* table = nullptr;
@@ -79,7 +79,9 @@ class Workload {
   std::deque<Worker> workers_;
   std::deque<Target> targets_;
   SnapshotWorkload snapshots_{cluster_, [this](const RecordedTable& table) {
-                                return std::ranges::count(workers_, &table, &Worker::table) != 0;
+                                return std::ranges::any_of(workers_, [&](const Worker& worker) {
+                                  return std::ranges::count(worker.tables, &table) != 0;
+                                });
                               }};
   std::optional<StateWorkload> state_;
   std::vector<TableId> dropped_tables_;

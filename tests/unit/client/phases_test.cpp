@@ -22,8 +22,9 @@ class LookupPhasesTest : public ScriptedCluster {
   PendingCall& start_timed_lookup(std::vector<int64_t> ids, Duration timeout = 10s, Duration late_time = {}) {
     PendingCall& call = calls_.emplace_back(PendingCall{.ids = std::move(ids)});
     const Duration call_time = get_time() - late_time;
-    core_->get_rows(table_, {.ids = call.ids, .rows = call.rows, .timing = {&phases_, late_time, late_time}},
-                    call_time + timeout, [this, &call, call_time](Status status) {
+    const TableRows lookup{&table_, call.ids, call.rows};
+    core_->get_rows({&lookup, 1}, {.timing = {&phases_, late_time, late_time}}, call_time + timeout,
+                    [this, &call, call_time](Status status) {
                       call.result = std::move(status);
                       EXPECT_LT(std::chrono::abs(get_time() - call_time - sum_phases(phases_)), 10us);
                     });

@@ -63,7 +63,7 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
     const PlanItem& item = request.cached_items[index];
     if (request.change_log_id == change_log_id_ &&
-        std::ranges::count(reply.changes, RowKey{item.stripe, request.table, item.slot}) == 0)
+        std::ranges::count(reply.changes, request.get_row_key(item)) == 0)
       continue;
     reply.changed_items.push_back({index});
     items.push_back(item);

@@ -10,7 +10,7 @@ constexpr RowKey kRow{7, 1, 3};
 std::vector<Pin> list_pins(const CommitLog& log) {
   const std::vector<PlanItem> items = {{.stripe = 8}, {.stripe = kRow.stripe}};
   std::vector<Pin> pins;
-  log.list_pins(kRow.table, items, pins);
+  log.list_pins(std::vector<PlanTable>{{kRow.table}}, items, pins);
   return pins;
 }
 
