@@ -24,7 +24,7 @@ def make_rows(table_index: int, ids: np.ndarray) -> np.ndarray:
 
 
 def create_table(client: batchstore.Client, table_index: int) -> batchstore.Table:
-    table = client.create_table(f"table-{table_index}", ROW_COUNT, DIMENSION, timeout=120)
+    table = client.create_table(f"table-{table_index}", ROW_COUNT, DIMENSION)
     ids = np.arange(ROW_COUNT)
     table.put(ids, make_rows(table_index, ids), timeout=120)
     return table

@@ -48,3 +48,11 @@ clients' windows, the windows split the plans, and the shorter runs kept the del
 - **Hedging a run only after twice the plan's slowest answered read.** 67,000 hedged rows instead of 78,000, and 2% more goodput, which is within the noise. Not kept.
 - **Deferring a bulk datagram whose first round is 8 or 16 ms away.** 425 to 470 thousand rows/s against 463 to 485, on 105 servers and 5 cores. Not kept.
 - **No deferral at all with a budget of 5,000.** 478 to 517 against 500 to 504. No difference, so bulk reads keep the rule of a cluster without a budget.
+
+## Several tables in one plan
+
+A plan request lists its tables, and each item has an index into that list. The item keeps its 16 bytes, because a pattern needs only 16 bits.
+A read request marks where its items change table, so a lookup of one table sends 4 more bytes per server.
+
+The review wanted a dropped table not to fail the other tables' plans. I refuse the whole request and name the table: `get_many` has one status, so the other rows would be discarded anyway.
+The scratch memory of a hedge is sized for the widest table of the call, which wastes some when the widths differ much.
