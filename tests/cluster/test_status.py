@@ -4,11 +4,13 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import batchstore
 import pytest
 from support.local_cluster import run_batchstore, wait_until
+from support.planned_cluster import choose_loopback_hosts, plan_cluster
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
 
@@ -111,3 +113,24 @@ def test_status_fails_while_a_row_is_corrupt_on_all_holders(start_cluster):
     status = cluster.get_status()
     assert not status["serving"]
     assert 'cannot decode some rows of "items"' in status["error"]
+
+
+def test_status_names_the_json_gateway_of_an_existing_etcd(tmp_path):
+    (host,) = choose_loopback_hosts(1)
+    url = f"http://{host}:2379"
+    cluster = plan_cluster(tmp_path, f"{host} 3\n", "--etcd-endpoints", url, "--allow-insecure-etcd")
+    command = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls=http://{host}:2380"]
+    command += [
+        f"--listen-client-urls={url}",
+        f"--advertise-client-urls={url}",
+        "--enable-grpc-gateway=false",
+    ]
+    with subprocess.Popen(command) as etcd:
+        try:
+            cluster.run_command("start-node", "coordinator-0")
+            wait_until(lambda: cluster.get_status()["etcd"]["failed_endpoints"], "the status reports etcd")
+            assert "enable-grpc-gateway" in cluster.run_command("status", check=False).stdout
+            assert etcd.poll() is None
+        finally:
+            etcd.kill()
+            cluster.destroy()

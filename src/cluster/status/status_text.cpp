@@ -104,10 +104,12 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
   return fmt::format("{}and {} more servers; --all lists every node\n", format_table(rows), omitted_count);
 }
 
-std::string format_etcd_problems(const EtcdHealth& etcd) {
+std::string format_etcd_problems(const EtcdConfig& config, const EtcdHealth& etcd) {
   std::string text;
   for (const std::string& endpoint : etcd.failed_endpoints)
     text += fmt::format("etcd endpoint {} is down or has no quorum\n", endpoint);
+  if (config.members.empty() && !etcd.failed_endpoints.empty())
+    text += "an existing etcd also counts as down without its JSON gateway; check enable-grpc-gateway\n";
   for (const std::string& alarm : etcd.alarms) text += fmt::format("etcd has the alarm {}\n", alarm);
   return text;
 }
@@ -164,7 +166,7 @@ std::string format_status_text(const ClusterConfig& config, const PoolLayouts& l
                                const ClusterStatus& status, bool lists_all_nodes) {
   std::vector<GroupTolerance> tolerances;
   for (const GroupStatus& group : status.groups) tolerances.push_back(group.tolerance);
-  std::string warnings = format_etcd_problems(status.etcd);
+  std::string warnings = format_etcd_problems(config.etcd, status.etcd);
   if (config.witnesses.empty())
     warnings += "without witnesses, lookups are slower; run `cluster add-witnesses`\n";
   for (const std::string& warning : list_token_warnings(config, status)) warnings += warning + "\n";
