@@ -4,6 +4,7 @@ import subprocess
 
 import batchstore
 import numpy as np
+import pytest
 from support.local_cluster import EXECUTABLE, get_error, run_batchstore, wait_until
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
@@ -33,7 +34,10 @@ def test_upgrade_and_rollback_under_load_from_clients_of_both_builds(cluster):
                 assert node_build.samefile(f"/proc/{node['pid']}/exe")
             assert_table_equals(cluster.cluster_file, rows + 1)
             run_batchstore("table", "restore", *connection, "items", node_build.name, program=client_build)
+            with pytest.raises(batchstore.StaleHandleError):
+                table.add(range(len(rows)), np.ones_like(rows))
             assert_table_equals(cluster.cluster_file, rows)
+            table.refresh_info()
     cluster.run_command("down")
     assert has_stored_added_field(cluster, "etcd-0")
 

@@ -2,6 +2,7 @@
 
 import batchstore
 import numpy as np
+import pytest
 from support.local_cluster import get_error, run_batchstore
 
 
@@ -29,6 +30,10 @@ def test_one_command_covers_several_tables(cluster):
         for table in tables:
             table.put([0], [[1]])
         run_batchstore("table", "restore", *option, *names)
+        for table in tables:
+            with pytest.raises(batchstore.StaleHandleError):
+                table.add([0], [[4]])
+        client.accept_restores()
         for table in tables:
             table.add([0], [[2]])
         assert [table.get(0)[0] for table in tables] == [2, 2]
