@@ -13,12 +13,12 @@ import batchstore
 import numpy as np
 import pytest
 from fault_run import FaultRun
-from recorder import RECORDED_TABLE_NAMES
 from small_disk import fill_disk, keep_disks_full, mount_small_disk
 from support.local_cluster import Json, wait_until
 from training_load import check_recovery_sets
 
 DESCRIPTOR_LIMIT = 320
+STREAM_DIMENSION = 2**14  # Such a row exceeds a datagram, so each read needs a stream and its descriptor.
 
 
 @contextmanager
@@ -165,15 +165,18 @@ def limit_descriptors() -> None:
 def test_no_call_fails_while_a_server_has_more_clients_than_descriptors(small_run: FaultRun) -> None:
     """The server rebuilds its disk under the limit. The leader changes while the clients are connected."""
     cluster = small_run.cluster
-    server = cluster.list_members()[0]
+    server, ids = cluster.list_members()[0], np.arange(21)
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        client.create_table("items", len(ids), STREAM_DIMENSION).put(
+            ids, np.ones((len(ids), STREAM_DIMENSION))
+        )
     cluster.fail_nodes("erase", [server])
     cluster.start_nodes([server], preexec_fn=limit_descriptors)
     small_run.wait_for_recovery()
     with ExitStack() as stack:
         for _ in range(DESCRIPTOR_LIMIT // 4):
             client = batchstore.connect(cluster.cluster_file, cache_bytes=0, deduplicate=False, timeout=120)
-            # A lookup of one plan would use only datagrams, which need no descriptor.
-            stack.enter_context(client).open_table(RECORDED_TABLE_NAMES[0]).get(np.arange(84) % 21)
+            assert (stack.enter_context(client).open_table("items").get(np.tile(ids, 4)) == 1).all()
         assert "client connections" in (cluster.directory / f"logs/{server['name']}.log").read_text()
         host, port = server["address"].split(":")
         for _ in range(DESCRIPTOR_LIMIT):
