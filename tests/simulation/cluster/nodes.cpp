@@ -93,7 +93,6 @@ std::shared_ptr<const Layout> make_group_layout(const ClusterConfig& config, Gro
 }  // namespace
 
 absl::Status ServerNode::start_program(Process& process) {
-  const NodeContext& context = get_context();
   files_ = disk_.open_file_system(process.get_runtime());
   if (operation_limit_) disk_.limit_operations(*operation_limit_);
   const auto check_token = [this](AuditEntry entry) {
