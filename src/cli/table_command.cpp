@@ -1,9 +1,11 @@
 // batchstore table list, describe, create, resize, rename, snapshot, restore and drop.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/client_support.h"
+#include "config/cluster_config.h"
 #include "protocol/row_values.h"
 
 namespace batchstore {
@@ -51,11 +53,16 @@ void run_list(TableArguments& arguments) {
     fmt::print("{}\n", nlohmann::ordered_json{{"tables", descriptions}}.dump());
     return;
   }
-  constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {:<10} {}\n";
-  fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", "POOL", "NAME");
+  const bool shows_pools =
+      std::ranges::any_of(tables, [](const TableInfo& table) { return table.pool != kDefaultPoolName; });
+  const auto format_pool = [&](std::string_view pool) {
+    return shows_pools ? fmt::format("{:<10} ", pool) : std::string();
+  };
+  constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {}{}\n";
+  fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", format_pool("POOL"), "NAME");
   for (const auto& [name, options, is_snapshot, pool] : tables) {
-    fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type), pool,
-               is_snapshot ? name + "  (snapshot)" : name);
+    fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
+               format_pool(pool), is_snapshot ? name + "  (snapshot)" : name);
   }
 }
 

@@ -125,6 +125,12 @@ def test_without_a_default_pool_tables_go_to_the_first(tmp_path):
             "items": "first",
             "other": "second",
         }
+        lines = run_batchstore("table", "list", "--cluster", cluster.cluster_file).stdout.splitlines()
+        assert [line.split()[3:] for line in lines] == [
+            ["POOL", "NAME"],
+            ["first", "items"],
+            ["second", "other"],
+        ]
     finally:
         cluster.destroy()
 
