@@ -4,11 +4,11 @@ import random
 import time
 
 import pytest
-from bench_load import check_all_bench_rows, get_bench_arguments, list_hot_row_holders, run_load, run_lookups
+from bench_load import check_all_bench_rows, list_hot_row_holders, run_load, run_lookups
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
 from fault_scale import READ_BUDGET, SCALE
-from support.local_cluster import Json, get_error, wait_until
+from support.local_cluster import Json, wait_until
 
 FAULT_INTERVAL_SECONDS = 0.15  # Less than the default eviction_timeout.
 
@@ -108,7 +108,7 @@ def check_disjoint_sets(cluster: FaultCluster, request_count: int) -> None:
     ("code", "server_count"), [(SCALE.code, SCALE.server_count), ("parity4,simplex7", 28)]
 )
 def test_reads_degrade_by_one_request_per_server(new_run: FaultRun, code: str, server_count: int) -> None:
-    """In simplex15, a row's holders are a majority, without which no leader can be confirmed."""
+    """In simplex15, a row's holders are a majority, without which only the witnesses confirm the leader."""
     new_run.start_cluster(code=code, server_count=server_count)
     cluster = new_run.cluster
     n, t, f, distance = (cluster.parameters[name] for name in ("n", "t", "f", "distance"))
@@ -124,14 +124,17 @@ def test_reads_degrade_by_one_request_per_server(new_run: FaultRun, code: str, s
     check_all_bench_rows(cluster)
 
     cluster.kill_nodes(holders[last_count:])
-    if 2 * len(holders) < n:
-        cluster.wait_for_in_sync_count(group, n - len(holders))
-        report = run_lookups(cluster, [[0]], "--timeout", 3)
-        print_figures("with every holder down", report["first_error"])
-        assert (report["failed_batches"], report["verified_rows"]) == (1, 0)
-        assert "down" in report["first_error"]
-    else:
-        assert "leader" in get_error(*get_bench_arguments(cluster), "--rate", 64, "--timeout", 3)
+    cluster.wait_for_in_sync_count(group, n - len(holders))
+    if 2 * len(holders) > n:
+        wait_until(
+            lambda: not cluster.get_status()["groups"][group]["accepts_reads"], "the lease has expired"
+        )
+    report = run_lookups(cluster, [[0]], "--timeout", 3)
+    print_figures("with every holder down", report["first_error"])
+    assert (report["failed_batches"], report["verified_rows"]) == (1, 0)
+    assert "down or recovering to decode a row" in report["first_error"]
+    report = run_lookups(cluster, [[row_id] for row_id in range(1, 33)], "--timeout", 3)
+    assert report["verified_rows"] == 32 - report["failed_batches"] > 0, report
 
     cluster.start_nodes(holders)
     cluster.wait_until_healthy()
