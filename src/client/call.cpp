@@ -30,7 +30,7 @@ void Call::stop_once() {
 
 void Call::defer_finish(Status result) {
   if (is_finished()) return;
-  result_ = registry_->prepend_refusal(*this, std::move(result));
+  result_ = registry_->prepend_refusal(start_time_, std::move(result));
   if (deadline_timer_) deadline_timer_->cancel();
   registry_->finished_calls_.push_back(this);
   if (!registry_->retire_timer_->is_set()) registry_->retire_timer_->set_deadline(Duration{});
@@ -101,10 +101,10 @@ void CallRegistry::record_refusal(std::string cause) {
   last_refusal_time_ = runtime_.get_time();
 }
 
-Status CallRegistry::prepend_refusal(const Call& call, Status result) const {
+Status CallRegistry::prepend_refusal(Duration start_time, Status result) const {
   const bool lacks_replies = result.code == ErrorCode::kUnavailable || result.code == ErrorCode::kTimeout ||
                              result.code == ErrorCode::kOutcomeUnknown;
-  if (lacks_replies && last_refusal_time_ + kRetryBackoff.max_delay >= call.start_time_) {
+  if (lacks_replies && last_refusal_time_ + kRetryBackoff.max_delay >= start_time) {
     result.message = "cannot use " + last_refusal_ + "; as a result: " + result.message;
   }
   return result;

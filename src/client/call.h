@@ -87,6 +87,8 @@ class CallRegistry {
   // Records why a connection failed although its node may be healthy. The calls that are in progress name
   // `cause` first if they fail for a lack of replies.
   void record_refusal(std::string cause);
+  // Returns `result` with that cause, if it applies to a call that began at `start_time`.
+  Status prepend_refusal(Duration start_time, Status result) const;
 
   // Returns nullptr unless the call is in progress.
   Call* find_call(CallId id);
@@ -100,7 +102,6 @@ class CallRegistry {
   // A copy, because a call can start another while the caller iterates.
   std::vector<Call*> list_calls() const;
   void retire_finished_calls();
-  Status prepend_refusal(const Call& call, Status result) const;
 
   Runtime& runtime_;
   CallId next_id_ = 1;

@@ -187,6 +187,10 @@ void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(ca
 
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }
 
+Status ClientCore::prepend_refusal(Duration start_time, Status result) const {
+  return state_->context.calls.prepend_refusal(start_time, std::move(result));
+}
+
 std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,
                                                std::shared_ptr<const Layout> layout, Runtime& runtime,
                                                Network& network) {

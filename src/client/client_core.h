@@ -99,6 +99,8 @@ class ClientCore final : public PeerReader {
   void cancel_call(CallId call) override;
 
   const ClientStatistics& get_statistics() const;
+  // See CallRegistry::prepend_refusal.
+  Status prepend_refusal(Duration start_time, Status result) const;
 
  private:
   struct State;

@@ -1,8 +1,10 @@
 """A client at a limit of its process fails with an error or continues, and leaves the process intact."""
 
 import os
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -67,12 +69,16 @@ threshold_kib = bisect.bisect_left(range(2**20), True, key=lambda margin_kib: ru
 for margin_kib in range(threshold_kib - 800, threshold_kib, 20):
     run_child(margin_kib)
 """
+ENVIRONMENT = {**os.environ, "MALLOC_ARENA_MAX": "1"}
+
+
+def make_command(source, table, *arguments):
+    return [sys.executable, "-c", source, table.client.cluster_file, table.name, *map(str, arguments)]
 
 
 def run_source(source, table, *arguments):
-    command = [sys.executable, "-c", source, table.client.cluster_file, table.name, *map(str, arguments)]
-    environment = {**os.environ, "MALLOC_ARENA_MAX": "1"}
-    process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=240)
+    command = make_command(source, table, *arguments)
+    process = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True, timeout=240)
     assert process.returncode == 0, process.stderr
     return process.stdout.strip()
 
@@ -82,6 +88,23 @@ def test_thread_limit_gives_an_error(create_table):
     for thread_count in range(4):
         assert "cannot create a thread" in run_source(THREAD_LIMIT_SOURCE, table, thread_count, 5)
     assert run_source(THREAD_LIMIT_SOURCE, table, 8, 120) == "success"
+
+
+def test_late_client_still_reports_the_thread_limit(create_table):
+    """The client lacks only its handshake thread, and is stopped for most of the call's timeout."""
+    source = THREAD_LIMIT_SOURCE.replace("try:", "print(flush=True)\ntry:")
+    command = make_command(source, create_table(), 3, 5)
+    with subprocess.Popen(
+        command, env=ENVIRONMENT, stdout=subprocess.PIPE, text=True, start_new_session=True
+    ) as process:
+        process.stdout.readline()
+        time.sleep(2)
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        process.send_signal(signal.SIGCONT)
+        message = process.stdout.readline()
+    assert "the client's I/O thread was late" in message
+    assert "cannot create a thread" in message
 
 
 @pytest.mark.parametrize("method", ["get", "put", "enqueue_writes"])

@@ -241,8 +241,9 @@ StatusCallback ClientThread::add_lateness_check(const Operation::State& operatio
     probe.remove_user();
     if (now >= operation.deadline &&
         (status.code == ErrorCode::kUnavailable || status.code == ErrorCode::kTimeout)) {
+      // Lateness explains a lack of replies, but not a connection error that the client has observed.
       if (Status lateness = check_late_time(late_time, now - operation.submission_time); !lateness.ok())
-        status = std::move(lateness);
+        status = engine_->core->prepend_refusal(operation.submission_time, std::move(lateness));
     }
     on_complete(std::move(status));
   };
