@@ -49,7 +49,18 @@ Three imports each of 400,000 rows of 128 float32 into `replica3`, from the page
 | 8 row shards with offsets | 1.4 to 1.6 |
 | 8 column shards | 3.3 to 3.6 |
 
-Rows are read in stripe order, so each row takes one `pread` per column shard. Beyond 128 column shards, each read also reopens a file. The refusal of the 2,000 files, with their template, takes 0.08 s.
+Rows are read in stripe order, so each row takes one `pread` per column shard. The refusal of the 2,000 files, with their template, takes 0.08 s.
+
+A fixed bound of 128 open files made every read reopen a file once a row had more column shards. The bound is now 128 times the widest band, up to half of the descriptor limit.
+A bound of half the limit for every input was rejected: row shards gain nothing from it, and two concurrent imports of them could exhaust a process's descriptors.
+Three alternating imports each of 20,000 rows of 520 float32 into `replica3`, with an `-O1` build on a loaded machine:
+
+| column shards | 128 files, seconds | 128 bands, seconds |
+|---|---|---|
+| 104 | 1.9 to 2.6 | 1.9 to 2.6 |
+| 130 | 14.7 to 18.8 | 2.5 to 3.2 |
+
+With a hard limit of 256 descriptors, 130 shards still take 17.5 s (one run). Removing that needs a `RowSource` that reads several rows per call.
 
 ## Wrong guesses
 
@@ -60,5 +71,7 @@ Rows are read in stripe order, so each row takes one `pread` per column shard. B
 - One `glob` per number read the directory once per file: 10,000 hashed names took 31.6 s. With one `glob` per template they take 0.8 s. A wildcard before the range still compares every pair of names.
 
 ## What stays undecidable
+
+A rank's file that the input omits is of another save if it overlaps the input. If it lies beyond the input, it can be missing or stale, and the error names both causes.
 
 Files of two checkpoints with equal shardings look like one checkpoint. So do the remaining files of one whose last rank is gone, if the caller gives an order instead of a shape.

@@ -72,6 +72,12 @@ absl::Status check_total_size(const TensorReader& reader) {
       index_path.string(), index->total_data_bytes, total_bytes, format_shape(reader.get_layout().shape));
 }
 
+bool has_overlap(const ShardRegion& first, const ShardRegion& second) {
+  return std::max(first.first_row, second.first_row) < std::min(first.get_end_row(), second.get_end_row()) &&
+         std::max(first.first_column, second.first_column) <
+             std::min(first.get_end_column(), second.get_end_column());
+}
+
 }  // namespace
 
 ShardRegion get_recorded_region(const TensorLayout& layout) {
@@ -89,9 +95,18 @@ absl::Status check_omitted_rank_files(const std::vector<Shard>& shards, const Pa
     if (!reader.ok()) return add_error_context("the input omits a file of the checkpoint", reader.status());
     const ShardRegion region = get_recorded_region(reader->get_layout());
     if (region.is_empty() || std::ranges::binary_search(shards, region, {}, &Shard::region)) continue;
+    for (const Shard& shard : shards) {
+      if (!has_overlap(region, shard.region)) continue;
+      return make_invalid_argument(
+          "{} is not in the input and overlaps {}, so the directory has files of different saves; remove the "
+          "stale files, or pass the last save's files with --shape",
+          path.string(), shard.reader.get_path().string());
+    }
     return make_invalid_argument(
-        "the shard {} is missing from the input; it has rows {} to {} and columns {} to {}", path.string(),
-        region.first_row, region.get_end_row() - 1, region.first_column, region.get_end_column() - 1);
+        "the shard {} is missing from the input; it has rows {} to {} and columns {} to {}. Add it, or "
+        "remove it if it is a stale file of an earlier save",
+        path.string(), region.first_row, region.get_end_row() - 1, region.first_column,
+        region.get_end_column() - 1);
   }
   return absl::OkStatus();
 }

@@ -17,8 +17,8 @@ struct Shard {
 // The region starts at (0, 0) if the file records no offsets. Requires a 2-D tensor.
 ShardRegion get_recorded_region(const TensorLayout& layout);
 
-// Fails if a rank's file lies beside `paths`, and has a part of the tensor that `shards` lack. These must be
-// sorted by region.
+// Fails if a rank's file lies beside `paths`, and has a region that none of `shards` has. An overlap shows
+// that the files are of different saves. `shards` must be sorted by region.
 absl::Status check_omitted_rank_files(const std::vector<Shard>& shards, const Paths& paths,
                                       TensorSelection selection);
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/bytes.h"
+#include "io/open_file_limit.h"
 
 namespace batchstore {
 namespace {
@@ -20,6 +21,11 @@ size_t get_shard_row_bytes(const Shard& shard) {
 
 absl::Status ShardSet::open_shards(const InputFiles& input, const ShardOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(list_, open_shard_list(input, options));
+  // Each row reads every file of its band, so a band with more files than max_open_count_ reopens them all.
+  for (const RowBand& band : list_.bands)
+    max_open_count_ = std::max(max_open_count_, kOpenBandCount * band.tile_indexes.size());
+  if (std::min(max_open_count_, list_.shards.size()) > kOpenBandCount)
+    limit_open_files(raise_open_file_limit() / 2);
   if (list_.shape.row_count != 0) return absl::OkStatus();
   const TensorReader& reader = list_.shards.front().reader;
   return make_invalid_argument("the input has no rows: {} has shape {}", reader.get_path().string(),

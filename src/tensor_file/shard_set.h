@@ -9,7 +9,8 @@
 
 namespace batchstore {
 
-// Keeps a bounded number of files open, whatever the number of shards.
+// Keeps at most kOpenBandCount times the files of the widest band open. If it needs more than kOpenBandCount
+// files, it raises the process's soft descriptor limit and uses at most half of that.
 class ShardSet {
  public:
   // See open_shard_list. Fails if the matrix has no rows.
@@ -18,7 +19,7 @@ class ShardSet {
   // `should_continue` returns false.
   absl::Status compare_replicas(const std::function<bool()>& should_continue);
   absl::Status convert_to_c_order(const std::function<bool()>& should_continue);
-  // Call before the first read. At least one file stays open.
+  // Call between open_shards and the first read. At least one file stays open.
   void limit_open_files(size_t file_count) {
     max_open_count_ = std::clamp<size_t>(file_count, 1, max_open_count_);
   }
@@ -34,12 +35,14 @@ class ShardSet {
   absl::StatusOr<bool> compare_next_block();
 
  private:
+  static constexpr size_t kOpenBandCount = 128;
+
   // `first_row` counts from the shard's first.
   absl::Status read_shard_rows(size_t index, uint64_t first_row, MutableBytes rows);
 
   ShardList list_;
   size_t compared_shard_count_ = 0;
-  size_t max_open_count_ = 128;
+  size_t max_open_count_ = kOpenBandCount;
   std::shared_mutex mutex_;          // Exclusive while a file is opened or closed.
   std::deque<size_t> open_indexes_;  // Oldest first.
 };

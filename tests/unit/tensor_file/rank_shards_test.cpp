@@ -1,6 +1,10 @@
+#include <gtest/gtest-spi.h>
+#include <sys/inotify.h>
+
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "io/file_descriptor.h"
 #include "unit/tensor_file/shard_fixture.h"
 
 namespace batchstore {
@@ -46,6 +50,28 @@ class RankShardsTest : public ShardFixture {
     for (const ShardRegion& region : regions)
       write_shard(paths.emplace_back(get_rank_path(paths.size())), region);
     return paths;
+  }
+
+  // Reads a matrix with one file per column, and returns how often that opens a file.
+  static size_t count_column_shard_opens(MatrixShape shape, size_t max_open_count) {
+    Regions regions;
+    for (uint64_t column = 0; column < shape.column_count; ++column)
+      regions.push_back({0, column, {shape.row_count, 1}});
+    ShardSet shards;
+    EXPECT_EQ(shards.open_shards({write_ranks(regions)}, declare_shape(shape)), absl::OkStatus());
+    shards.limit_open_files(max_open_count);
+    const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    EXPECT_GE(inotify_add_watch(events.get(), ".", IN_OPEN), 0);
+    Elements row(shape.column_count);
+    for (uint64_t id = 0; id < shape.row_count; ++id) {
+      EXPECT_EQ(shards.read_row(id, std::as_writable_bytes(std::span(row))), absl::OkStatus());
+      EXPECT_EQ(row, make_elements({id, 0, {1, shape.column_count}}));
+    }
+    size_t open_count = 0;
+    // An event with the name of a rank's file fills more than half of the buffer, so each read returns one.
+    std::array<char, 2 * (sizeof(inotify_event) + 40)> event{};
+    while (read(events.get(), event.data(), event.size()) > 0) ++open_count;
+    return open_count;
   }
 };
 
@@ -171,6 +197,40 @@ TEST_F(RankShardsTest, InconsistentShardsAreRefused) {
   EXPECT_ERROR(read_matrix(paths, options).status(), "have the same shard, but differ in row 7");
   write_tensor(paths[2], "weight", {4, 0, {4, 4}}, {{"format", "pt"}});
   EXPECT_ERROR(read_matrix(paths, options).status(), "records its offsets");
+}
+
+TEST_F(RankShardsTest, AnOmittedFileThatOverlapsTheInputIsFromAnotherSave) {
+  const std::string rank_template = "shard-{00001..00002}-model-00001-of-00001.safetensors";
+  // Two ranks have overwritten the first files of four.
+  for (const Regions& regions : {Regions{{0, 0, {4, 4}}, {4, 0, {4, 4}}, {4, 0, {2, 4}}, {6, 0, {2, 4}}},
+                                 Regions{{0, 0, {8, 2}}, {0, 2, {8, 2}}, {0, 2, {8, 1}}, {0, 3, {8, 1}}}}) {
+    const Paths paths = write_ranks(regions);
+    const absl::Status status = read_matrix({rank_template}).status();
+    EXPECT_ERROR(status, get_rank_path(2) + " is not in the input and overlaps " + get_rank_path(1));
+    EXPECT_ERROR(status, "remove the stale files");
+    EXPECT_EQ(status.message().find("missing"), std::string_view::npos);
+    expect_matrix({rank_template}, declare_shape(kTensorShape), kTensorShape);
+    std::filesystem::remove(paths[2]);
+    std::filesystem::remove(paths[3]);
+    expect_matrix({rank_template}, {}, kTensorShape);
+  }
+}
+
+TEST_F(RankShardsTest, AnOmittedFileBeyondTheInputIsMissingOrStale) {
+  write_ranks({{0, 0, {4, 4}}, {4, 0, {4, 4}}, {8, 0, {4, 4}}});
+  const absl::Status status = read_matrix({"shard-{00001..00002}-model-00001-of-00001.safetensors"}).status();
+  EXPECT_ERROR(status, get_rank_path(2) + " is missing from the input");
+  EXPECT_ERROR(status, "remove it if it is a stale file of an earlier save");
+}
+
+TEST_F(RankShardsTest, EachOfManyColumnShardsIsOpenedOnce) {
+  EXPECT_EQ(count_column_shard_opens({10, 300}, /*max_open_count=*/SIZE_MAX), 300);
+}
+
+// Expected to fail: ShardSet reads one row at a time, so each row reopens every file.
+TEST_F(RankShardsTest, ColumnShardsBeyondTheDescriptorLimitAreNotReopenedForEachRow) {
+  const size_t open_count = count_column_shard_opens({100, 5}, /*max_open_count=*/4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(open_count, 100), "open_count");
 }
 
 TEST_F(RankShardsTest, MalformedOffsetsAreRefused) {
