@@ -185,21 +185,28 @@ class TableContent:
                     f"initial_accumulator_value={self.initial_value}; create the optimizer with a lower value"
                 )
 
-    def write_entries(self, entries: Entries, is_frozen: bool = False) -> None:
-        """Stores the rows that differ. If `is_frozen`, raises for the first of them instead."""
+    def write_entries(self, entries: Entries) -> None:
+        """Stores the rows that differ."""
         barrier = create_load_barrier(self.table, self.kind)
-        if not is_frozen and not barrier.wait_for_ranks(lambda: compute_entries_checksum(entries)):
-            return
+        with barrier.coordinate_load(lambda: compute_entries_checksum(entries)) as is_current:
+            if is_current:
+                self._write_rows(entries, refusal=None)
+
+    def check_stored(self, entries: Entries, refusal: str) -> None:
+        """Raises for the first row that differs. `refusal` explains why it is not written."""
+        self._write_rows(entries, refusal)
+
+    def _write_rows(self, entries: Entries, refusal: str | None) -> None:
         target = self.table.open_optimizer_state(self.kind) if self.kind else self._resolve_table()
         if is_reference(first_entry := next(iter(entries.values()))):
-            self._write_snapshot(target, first_entry, list(entries), is_frozen)
+            self._write_snapshot(target, first_entry, list(entries), refusal)
             return
         for ids in self._split_ids():
             chunks = {name: entry.detach()[ids[0] : ids[-1] + 1].cpu() for name, entry in entries.items()}
-            self._write_chunk(target, ids, chunks, is_frozen)
+            self._write_chunk(target, ids, chunks, refusal)
 
     def _write_snapshot(
-        self, target: Table, reference: torch.Tensor, names: list[str], is_frozen: bool
+        self, target: Table, reference: torch.Tensor, names: list[str], refusal: str | None
     ) -> None:
         table = self._resolve_table()
         snapshot = open_snapshot(table, names[0], reference)
@@ -221,9 +228,9 @@ class TableContent:
         for chunk_ids in self._split_ids(ids):
             rows = exact._read_chunk(source, chunk_ids)
             chunks = {name: rows[:, self._get_columns(name)] for name in names}
-            exact._write_chunk(target, chunk_ids, chunks, is_frozen)
+            exact._write_chunk(target, chunk_ids, chunks, refusal)
 
-    def _write_chunk(self, target: Table, ids: torch.Tensor, chunks: Entries, is_frozen: bool) -> None:
+    def _write_chunk(self, target: Table, ids: torch.Tensor, chunks: Entries, refusal: str | None) -> None:
         is_changed = torch.ones_like(ids, dtype=torch.bool)
         with contextlib.suppress(UnwrittenRowError):
             old_rows = self._add_initial_value(self._read_chunk(target, ids))
@@ -234,10 +241,9 @@ class TableContent:
         notify_observers(self.table._get_observed_id(), ids.numpy())  # Another rank may have stored them.
         if not len(ids := ids[is_changed]):
             return
-        if is_frozen:
+        if refusal:
             raise UnsupportedOperationError(
-                f"the new values differ from table {self.table.name!r} in row {ids[0]}, and a frozen module "
-                "never writes. To overwrite the table, call requires_grad_() on the module first."
+                f"the new values differ from table {self.table.name!r} in row {ids[0]}, and {refusal}"
             )
         if not self.kind:
             target.put(ids, chunks["weight"][is_changed])

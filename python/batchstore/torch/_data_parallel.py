@@ -13,6 +13,7 @@ from torch.nn.parallel.distributed import _find_tensors
 
 from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._distributed import UNTIL_STEP, average_gradients, get_parallel_model, has_any_failed
+from batchstore.torch._rank_loads import register_rank
 from batchstore.torch._version import call_after_backward, disable_compilation, get_backward_id
 from batchstore.torch._weight import TableWeight
 
@@ -111,15 +112,35 @@ class _AveragingHook:
 
 
 def _find_weights(module: torch.nn.Module) -> dict[str, TableWeight]:
+    if not any(isinstance(parameter, TableWeight) for parameter in module.parameters()):
+        return {}  # It may override named_parameters without remove_duplicate.
     parameters = module.named_parameters(remove_duplicate=False)
     return {name: parameter for name, parameter in parameters if isinstance(parameter, TableWeight)}
 
 
+def _list_reduced_parameters(module: torch.nn.Module, ignored_names: set[str]) -> list[torch.Tensor]:
+    return [
+        parameter
+        for name, parameter in module.named_parameters()
+        if name not in ignored_names and parameter.requires_grad and not isinstance(parameter, TableWeight)
+    ]
+
+
 @contextlib.contextmanager
-def _hide_weights(
-    module: torch.nn.Module, ignored_names: set[str], device: torch.device | None
-) -> Iterator[None]:
-    """With a `device`, adds an empty parameter on it, because the reducer needs at least one."""
+def _provide_reducer_parameter(module: torch.nn.Module, ignored_names: set[str]) -> Iterator[None]:
+    """Adds an empty parameter if the reducer, which needs at least one, would have none."""
+    submodules = vars(module)["_modules"]
+    if not _list_reduced_parameters(module, ignored_names):
+        device = next(iter(_find_weights(module).values() or module.parameters())).device
+        submodules[_PLACEHOLDER_NAME] = torch.nn.ParameterList([torch.empty(0, device=device)])
+    try:
+        yield
+    finally:
+        submodules.pop(_PLACEHOLDER_NAME, None)
+
+
+@contextlib.contextmanager
+def _hide_weights(module: torch.nn.Module, ignored_names: set[str]) -> Iterator[None]:
     # The reducer derives other names, if the root module holds a weight or overrides named_parameters.
     reducer_names = {
         f"{module_name}.{name}"
@@ -130,12 +151,9 @@ def _hide_weights(
     attributes = vars(module)
     old_attributes = {name: attributes[name] for name in attributes.keys() & {_IGNORED_NAMES}}
     attributes[_IGNORED_NAMES] = ignored_names | reducer_names | _find_weights(module).keys()
-    if device is not None:
-        attributes["_modules"][_PLACEHOLDER_NAME] = torch.nn.ParameterList([torch.empty(0, device=device)])
     try:
         yield
     finally:
-        attributes["_modules"].pop(_PLACEHOLDER_NAME, None)
         del attributes[_IGNORED_NAMES]
         attributes.update(old_attributes)
 
@@ -173,14 +191,9 @@ def _wrap_constructor() -> None:
             construct_model(self, module, *arguments, **options)
             return
         ignored_names = set(getattr(module, _IGNORED_NAMES, ()))
-        dense_parameters = [
-            parameter
-            for name, parameter in module.named_parameters()
-            if name not in ignored_names and name not in weights and parameter.requires_grad
-        ]
-        with _hide_weights(
-            module, ignored_names, None if dense_parameters else next(iter(weights.values())).device
-        ):
+        dense_parameters = _list_reduced_parameters(module, ignored_names)
+        register_rank()  # The collectives below wait for the load of another rank.
+        with _hide_weights(module, ignored_names), _provide_reducer_parameter(module, ignored_names):
             construct_model(self, module, *arguments, **options)
         if averaged_weights := list(
             dict.fromkeys(weights[name] for name in weights if name not in ignored_names)
@@ -189,6 +202,21 @@ def _wrap_constructor() -> None:
         _register_hooks(self, dense_parameters, averaged_weights)
 
     DistributedDataParallel.__init__ = construct_with_tables
+
+
+def _wrap_unpickling() -> None:
+    """A copy builds its own reducer."""
+    set_state = DistributedDataParallel.__setstate__
+
+    @functools.wraps(set_state)
+    def set_state_with_tables(self: Any, state: dict[str, Any]) -> None:
+        with contextlib.ExitStack() as stack:
+            if "averaged_weights" in state:
+                module, ignored_names = state["_modules"]["module"], state["parameters_to_ignore"]
+                stack.enter_context(_provide_reducer_parameter(module, ignored_names))
+            set_state(self, state)
+
+    DistributedDataParallel.__setstate__ = set_state_with_tables
 
 
 def _wrap_state_broadcast() -> None:
@@ -207,6 +235,7 @@ def _wrap_state_broadcast() -> None:
     ) -> None:
         if weights := _find_weights(module):
             params_and_buffers_to_ignore = {*params_and_buffers_to_ignore, *weights}
+            register_rank()
             _adopt_stored_rows(weights.values(), process_group)
         broadcast_state(
             module,
@@ -225,4 +254,5 @@ def extend_data_parallel() -> None:
     """torch has no hook for the parameters that it replicates. The wrappers ignore models without tables."""
     if distributed.is_available():
         _wrap_constructor()
+        _wrap_unpickling()
         _wrap_state_broadcast()

@@ -1,6 +1,7 @@
 """Synchronous training. The ranks of a process group agree on one gradient, and each writes a share of it."""
 
 import contextlib
+import importlib
 import inspect
 import weakref
 import zlib
@@ -217,3 +218,17 @@ def wait_for_all_writes(group: Any, device: torch.device, progress: StepProgress
         raise
     if count_failures(False):
         raise OutcomeUnknownError("another rank failed to write its share of the optimizer step")
+
+
+class _Placeholder(torch.nn.Module):
+    """Reads an empty parameter that earlier releases saved with a whole module, and discards it."""
+
+    def __setstate__(self, _: object) -> None:
+        super().__init__()
+
+
+def __getattr__(name: str) -> Any:
+    """A DistributedDataParallel that an earlier release saved refers to its hook in this module."""
+    if name == "_record_forward_pass":
+        return importlib.import_module("batchstore.torch._data_parallel")._record_forward_pass
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -198,17 +198,16 @@ class _StatefulOptimizer(TableOptimizer):
             for weight, key in zip(group["params"], saved_group["params"], strict=True):
                 if isinstance(weight, TableWeight):
                     # torch.distributed.checkpoint loads the step count under the key as a string.
-                    saved_state = dict(states.get(key, {})) | states.pop(str(key), {})
+                    saved_state = dict(source := states.get(key, {})) | states.pop(str(key), {})
                     counts: Group = {"step": int(saved_state.get("step", 0))}
                     states[key] = counts
                     if COUNTED_STEP in saved_state:
                         counts[COUNTED_STEP] = float(saved_state[COUNTED_STEP])
                     state = self._table_states[weight]
-                    loads.append(
-                        (state, state.extract_entries(saved_state, initial_value), counts, initial_value)
-                    )
-        for state, entries, counts, initial_value in loads:
-            state.load_entries(entries, counts, initial_value)
+                    entries = state.extract_entries(saved_state, initial_value)
+                    loads.append((state, entries, counts, initial_value, source))
+        for state, entries, counts, initial_value, source in loads:
+            state.load_entries(entries, counts, initial_value, source)
         return state_dict | {"state": states}
 
 

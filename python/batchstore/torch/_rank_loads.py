@@ -1,6 +1,7 @@
 """Keeps one rank's load from changing a table that another rank is using.
 
 Invariant: a rank writes only values that every other rank which uses the table is loading or has just loaded.
+A load returns only after the ranks that share it have stopped writing.
 Each rank publishes its status in the default group's store. A collective would pair with an unrelated one of
 a rank that does not load, and could not tell which ranks use the table.
 """
@@ -8,11 +9,12 @@ a rank that does not load, and could not tell which ranks use the table.
 import contextlib
 import json
 import os
+import secrets
 import time
 import warnings
 import weakref
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import asdict, dataclass, field
 from typing import Any
 
@@ -34,45 +36,60 @@ _LOAD_RULE = (
 class _Status:
     loaded: list[int] = field(default_factory=list)  # The checksums of the loads since the last step.
     pending: int | None = None  # The checksum of the load that waits for other ranks.
+    is_writing: bool = False  # The last of `loaded` is in progress.
     conflict_count: int = 0
     is_independent: bool = False  # The rank steps alone, so it expects other trainers' writes.
 
 
 class _RankStatuses:
-    """Those of one process group. A target names the rows or one optimizer state of a table."""
+    """Those of one process group. A target names the rows or one optimizer state of a table.
 
-    def __init__(self) -> None:
-        self._store = distributed.distributed_c10d._get_default_store()
-        # torchrun's store outlives a restart of the ranks.
-        self._prefix = f"batchstore/{os.environ.get('TORCHELASTIC_RESTART_COUNT', 0)}"
-        self._rank, self._rank_count, self.process_id = distributed.get_rank(), count_ranks(), os.getpid()
+    torchrun's store outlives its process groups. A status therefore counts only while the key of its rank
+    has the registration under which it was published.
+    """
+
+    def __init__(self, default_store: Any) -> None:
+        self._store = distributed.PrefixStore("batchstore", default_store)
+        self._rank, self._process_id = distributed.get_rank(), os.getpid()
+        self._other_ranks = [rank for rank in range(count_ranks()) if rank != self._rank]
+        self._registration = {
+            "id": secrets.token_hex(8),
+            "node": os.environ.get("GROUP_RANK"),
+            "restart_count": os.environ.get("TORCHELASTIC_RESTART_COUNT"),  # Each node counts its own.
+        }
         self._statuses: dict[str, _Status] = defaultdict(_Status)
-        self._published_values: dict[str, str] = {}
         self._used_targets: set[str] = set()
         self.overwritten_targets: set[str] = set()  # Another rank has stored a later load than this one's.
-        self._publish_value("exited", False)
+        self._publish_value(f"rank/{self._rank}", self._registration)
 
-    def _publish_value(self, name: str, value: object) -> None:
-        if self._published_values.get(name) != (text := json.dumps(value)):
-            self._published_values[name] = text
-            with contextlib.suppress(_STORE_ERROR):
-                self._store.set(f"{self._prefix}/{name}/{self._rank}", text)
+    def _publish_value(self, key: str, value: object) -> None:
+        with contextlib.suppress(_STORE_ERROR):
+            self._store.set(key, json.dumps(value))
 
-    def _fetch_value(self, name: str, rank: int) -> Any:
+    def _fetch_value(self, key: str) -> Any:
         """Returns None for a missing key, for which get() would block."""
         with contextlib.suppress(_STORE_ERROR):
-            return json.loads(self._store.compare_set(f"{self._prefix}/{name}/{rank}", "", "null"))
+            return json.loads(self._store.compare_set(key, "", "null"))
         return None
 
     def _publish_status(self, target: str) -> None:
-        self._publish_value(target, asdict(self._statuses[target]))
+        self._publish_value(f"{self._registration['id']}/{target}", asdict(self._statuses[target]))
+
+    def _fetch_status(self, target: str, rank: int) -> _Status | None:
+        """Returns None unless a load of `target` has to wait for `rank`."""
+        own, other = self._registration, self._fetch_value(f"rank/{rank}")
+        if not other or (other["node"] == own["node"] and other["restart_count"] != own["restart_count"]):
+            return None
+        fields = self._fetch_value(f"{other['id']}/{target}")
+        return status if fields and not (status := _Status(**fields)).is_independent else None
 
     def is_awaited(self, target: str) -> bool:
         return target in self._used_targets and not self._statuses[target].is_independent
 
     def record_exit(self) -> None:
-        if os.getpid() == self.process_id:
-            self._publish_value("exited", True)
+        if os.getpid() == self._process_id:
+            with contextlib.suppress(_STORE_ERROR):
+                self._store.compare_set(f"rank/{self._rank}", json.dumps(self._registration), "null")
 
     def record_read(self, target: str) -> None:
         if target not in self._used_targets:
@@ -86,45 +103,66 @@ class _RankStatuses:
             self._used_targets.add(target)
             self._publish_status(target)
 
-    def wait_for_ranks(self, target: str, checksum: int, description: str) -> bool:
+    @contextlib.contextmanager
+    def coordinate_load(self, target: str, checksum: int, description: str) -> Iterator[bool]:
         status = self._statuses[target]
         status.pending = checksum
         self._publish_status(target)
         try:
-            other_ranks = [rank for rank in range(self._rank_count) if rank != self._rank]
-            is_current = all(self._wait_for_rank(target, rank, description) for rank in other_ranks)
+            is_current = self._wait_for_agreement(target, description)
             status.loaded.append(checksum)
-        finally:
-            status.pending = None
+            status.pending, status.is_writing = None, True
             self._publish_status(target)
-        (self.overwritten_targets.discard if is_current else self.overwritten_targets.add)(target)
-        return is_current
+            (self.overwritten_targets.discard if is_current else self.overwritten_targets.add)(target)
+            yield is_current
+        finally:
+            status.pending, status.is_writing = None, False
+            self._publish_status(target)
+        if is_current:
+            self._wait_for_writes(target, checksum, description)
 
-    def _wait_for_rank(self, target: str, rank: int, description: str) -> bool:
-        """Returns False if `rank` has finished this load and a later one before this rank used the table."""
-        own, start_time, has_warned = self._statuses[target], time.monotonic(), False
-        own_loads, timeout_seconds = [*own.loaded, own.pending], self._store.timeout.total_seconds()
-        while (fields := self._fetch_value(target, rank)) and not (other := _Status(**fields)).is_independent:
-            has_conflict = other.conflict_count > own.conflict_count
-            if not has_conflict and own.pending in (other.pending, *other.loaded[-1:]):
-                return True
-            if target not in self._used_targets and other.loaded[: len(own_loads)] == own_loads:
-                return False
-            # A rank that is repeating this rank's earlier loads will proceed without it.
-            has_conflict |= other.conflict_count == own.conflict_count and other.pending not in (
-                None,
-                *own.loaded[-1:],
-                *own.loaded[len(other.loaded) :][:1],
-            )
-            if has_conflict:
-                own.conflict_count += 1
-                raise UnsupportedOperationError(
-                    f"the ranks load different values into {description}, and wrote none. {_LOAD_RULE}"
-                )
-            if self._fetch_value("exited", rank):
-                break
+    def _wait_for_agreement(self, target: str, description: str) -> bool:
+        """Returns False if a rank has finished this load and a later one before this rank used the table."""
+        own, start_time = self._statuses[target], time.monotonic()
+        own_loads, has_waited = [*own.loaded, own.pending], True
+        while has_waited:  # One rank may have given up its load during the wait for another.
+            has_waited = False
+            for rank in self._other_ranks:
+                obstacle = f"rank {rank} does not load the same values into {description}. {_LOAD_RULE}"
+                for other in self._poll_status(target, rank, start_time, obstacle):
+                    has_conflict = other.conflict_count > own.conflict_count
+                    if not has_conflict and own.pending in (other.pending, *other.loaded[-1:]):
+                        break
+                    if target not in self._used_targets and other.loaded[: len(own_loads)] == own_loads:
+                        return False
+                    # A rank that is repeating this rank's earlier loads will proceed without it.
+                    repeated_loads = None, *own.loaded[-1:], *own.loaded[len(other.loaded) :][:1]
+                    if has_conflict or (
+                        other.conflict_count == own.conflict_count and other.pending not in repeated_loads
+                    ):
+                        own.conflict_count += 1
+                        raise UnsupportedOperationError(
+                            f"the ranks load different values into {description}, and wrote none. "
+                            f"{_LOAD_RULE}"
+                        )
+                    has_waited = True
+        return True
+
+    def _wait_for_writes(self, target: str, checksum: int, description: str) -> None:
+        """A slower rank's write would revert what this rank stores next, or outdate its next snapshot."""
+        start_time = time.monotonic()
+        for rank in self._other_ranks:
+            obstacle = f"rank {rank} has not finished its load into {description}"
+            for other in self._poll_status(target, rank, start_time, obstacle):
+                if checksum != (other.loaded[-1] if other.is_writing else other.pending):
+                    break
+
+    def _poll_status(self, target: str, rank: int, start_time: float, obstacle: str) -> Iterator[_Status]:
+        """Ends when `rank` is not awaited, and raises after the store's timeout."""
+        timeout_seconds, has_warned = self._store.timeout.total_seconds(), False
+        while status := self._fetch_status(target, rank):
+            yield status
             elapsed_seconds = time.monotonic() - start_time
-            obstacle = f"rank {rank} does not load the same values into {description}. {_LOAD_RULE}"
             if elapsed_seconds > timeout_seconds:
                 raise UnsupportedOperationError(f"timeout after {timeout_seconds:g} s: {obstacle}")
             if elapsed_seconds > _WARNING_SECONDS and not has_warned:
@@ -133,23 +171,30 @@ class _RankStatuses:
                     f"waiting up to {timeout_seconds:g} s: {obstacle}", RuntimeWarning, stacklevel=2
                 )
             time.sleep(_POLL_SECONDS)
-        return True
 
 
-_statuses_by_group: weakref.WeakKeyDictionary[Any, _RankStatuses] = weakref.WeakKeyDictionary()
-_inherited_groups: list[Any] = []  # A forked child shares the socket of their store.
-os.register_at_fork(
-    after_in_child=lambda: _inherited_groups.append(count_ranks() and distributed.group.WORLD)
-)
+def _find_default_store() -> Any:
+    """destroy_process_group frees this object, whereas a DistributedDataParallel keeps the group alive."""
+    return distributed.distributed_c10d._get_default_store() if count_ranks() > 1 else None
+
+
+_statuses_by_store: weakref.WeakKeyDictionary[Any, _RankStatuses] = weakref.WeakKeyDictionary()
+_inherited_stores: list[Any] = []  # A forked child shares their sockets.
+os.register_at_fork(after_in_child=lambda: _inherited_stores.append(_find_default_store()))
 
 
 def _find_statuses() -> _RankStatuses | None:
-    if count_ranks() < 2 or (group := distributed.group.WORLD) in _inherited_groups:
+    if (store := _find_default_store()) is None or store in _inherited_stores:
         return None
-    if group not in _statuses_by_group:
-        _statuses_by_group[group] = statuses = _RankStatuses()
-        weakref.finalize(group, statuses.record_exit)
-    return _statuses_by_group[group]
+    if store not in _statuses_by_store:
+        _statuses_by_store[store] = statuses = _RankStatuses(store)
+        weakref.finalize(store, statuses.record_exit)
+    return _statuses_by_store[store]
+
+
+def register_rank() -> None:
+    """Invalidates the statuses of a killed process that had this rank, for which a load would wait."""
+    _find_statuses()
 
 
 @dataclass(frozen=True)
@@ -188,7 +233,8 @@ class LoadBarrier:
         statuses = _find_statuses()
         return statuses is not None and statuses.is_awaited(self.target)
 
-    def wait_for_ranks(self, compute_checksum: Callable[[], int]) -> bool:
-        """Precedes a load. Returns False if the table holds a later load, which this one must not revert."""
-        statuses = _find_statuses()
-        return statuses is None or statuses.wait_for_ranks(self.target, compute_checksum(), self.description)
+    def coordinate_load(self, compute_checksum: Callable[[], int]) -> contextlib.AbstractContextManager[bool]:
+        """Encloses a load. Yields False if the table holds a later load, which this one must not revert."""
+        if statuses := _find_statuses():
+            return statuses.coordinate_load(self.target, compute_checksum(), self.description)
+        return contextlib.nullcontext(True)

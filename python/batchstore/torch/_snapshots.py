@@ -17,24 +17,36 @@ from numpy.typing import NDArray
 
 from batchstore._row_changes import get_observers
 from batchstore.client import Client
-from batchstore.errors import AlreadyExistsError, NotFoundError, UnsupportedOperationError
+from batchstore.errors import AlreadyExistsError, NotFoundError, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
+from batchstore.torch._copies import compute_checksum
 
 _HEADER_LENGTH_BYTES = 8  # Of a .safetensors file.
 
-_outdated_names: set[str] = set()  # This process has written the table since, so no export needs to show it.
-_observers_by_table: "dict[int, _SnapshotObserver]" = {}
+_SAMPLE_ID_COUNT = 16
 
 
-class _SnapshotObserver:
-    def __init__(self, table: Table, name: str) -> None:
-        self._creation_id, self._name = table.creation_id, name
+class _ChangeSample:
+    """Some ids that this process has last stepped or loaded. They usually spare the export of all changes."""
+
+    def __init__(self, table: Table) -> None:
+        self._ids: NDArray[np.int64] = np.zeros(0, np.int64)
         self._registry = get_observers(table.creation_id)
-        self._registry[id(self)] = _observers_by_table[table.creation_id] = self
+        self._registry[id(self)] = self
 
     def record_change(self, ids: NDArray[np.int64] | None) -> None:
-        _outdated_names.add(self._name)
-        _observers_by_table.pop(self._creation_id, None)
+        if ids is not None:
+            self._ids = ids[:_SAMPLE_ID_COUNT].copy()
+
+    def has_changed_rows(self, table: Table, snapshot: Table) -> bool:
+        """Compares the rows: a load may have written none, and all ranks must get the same result."""
+        ids = torch.from_numpy(self._ids[(self._ids >= 0) & (self._ids < snapshot.row_count)])
+        with contextlib.suppress(UnwrittenRowError):
+            return compute_checksum(table.get(ids)) != compute_checksum(snapshot.get(ids))
+        return False
+
+
+_samples_by_table: dict[int, _ChangeSample] = {}
 
 
 def get_client(table: Table) -> Client:
@@ -87,17 +99,17 @@ def list_changed_ids(table: Table, snapshot_name: str) -> dict[str, NDArray[np.i
 def find_or_create_snapshot(table: Table) -> Table:
     """Reuses the newest one if nothing was written since, so that ranks and optimizers share it."""
     table.client.flush()
+    sample = _samples_by_table.setdefault(table.creation_id, _ChangeSample(table))
     while True:
         number, name = max(_list_snapshot_names(table).items(), default=(0, ""))
-        if name and name not in _outdated_names and not any(map(len, list_changed_ids(table, name).values())):
+        if name:
             snapshot = get_client(table).open_table(name)
-            break
+            if not sample.has_changed_rows(table, snapshot) and not any(
+                map(len, list_changed_ids(table, name).values())
+            ):
+                return snapshot
         with contextlib.suppress(AlreadyExistsError):  # Another process has just created it.
-            snapshot = table.create_snapshot(name := f"{_make_name_prefix(table)}{number + 1}")
-            _outdated_names.discard(name)
-            break
-    _SnapshotObserver(table, name)
-    return snapshot
+            return table.create_snapshot(f"{_make_name_prefix(table)}{number + 1}")
 
 
 def open_snapshot(table: Table, key: str, reference: torch.Tensor) -> Table | None:

@@ -1,5 +1,7 @@
 """What optimizer.state holds for the weight of a table."""
 
+import weakref
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, MutableMapping
 from typing import Any
 
@@ -38,6 +40,7 @@ class TableState(MutableMapping[str, Any]):
         self._tensors: dict[str, torch.Tensor] = {}
         self._copies: dict[str, TableCopy] = {}
         self._saved_copies: dict[str, TableCopy] = {}  # Of the last state dict, until a write or a load.
+        self._saved_entries: weakref.ref[dict[str, Any]] | None = None  # The dict that holds those.
 
     def _list_names(self) -> list[str]:
         is_trained = self._weight.requires_grad or self.has_own_rows or self.counts["step"]
@@ -147,10 +150,11 @@ class TableState(MutableMapping[str, Any]):
         """Returns them for a state dict, whose changes only load_state_dict stores."""
         if not self.find_changed_entries():
             self._monitor.check_copies()
-        entries = {
-            name: value.clone() if isinstance(value, torch.Tensor) else value
+        entries = OrderedDict(  # A dict has no weak references.
+            (name, value.clone() if isinstance(value, torch.Tensor) else value)
             for name, value in (self.counts | self.find_changed_entries()).items()
-        }
+        )
+        self._saved_entries = weakref.ref(entries)
         if stored_names := [name for name in self._list_names() if name not in entries]:
             self._saved_copies = self._copy_stored_entries(stored_names)
             for name, copy in self._saved_copies.items():
@@ -215,11 +219,15 @@ class TableState(MutableMapping[str, Any]):
         self._make_content(initial_value).check_entries(entries)
         return entries
 
-    def _is_round_trip(self, entries: Mapping[str, torch.Tensor]) -> bool:
+    def _is_round_trip(self, entries: Mapping[str, torch.Tensor], source: object) -> bool:
         """Accelerator.prepare loads an optimizer's own state dict, to move it to a device.
 
         That must neither revert other trainers' steps, nor erase a state that the optimizer has not adopted.
+        A move builds new dicts, so it is a restore if `source` is the dict that copy_entries returned.
+        Even then an inherited state is kept, because a step raises instead of using it.
         """
+        if self._saved_entries and self._saved_entries() is source and self.inherited_state.state is None:
+            return False
         copies = self._saved_copies
         if (self.has_own_rows and not self._is_shared) or not copies or copies.keys() != entries.keys():
             return False
@@ -231,11 +239,11 @@ class TableState(MutableMapping[str, Any]):
         )
 
     def load_entries(
-        self, entries: dict[str, torch.Tensor], counts: dict[str, Any], initial_value: float
+        self, entries: dict[str, torch.Tensor], counts: dict[str, Any], initial_value: float, source: object
     ) -> None:
-        """May change `counts`, which replace those of this object."""
+        """May change `counts`, which replace those of this object. `source` is the dict that had both."""
         self._weight.table.refresh_info()
-        if entries and (self.load_barrier.is_used() or not self._is_round_trip(entries)):
+        if entries and (self.load_barrier.is_used() or not self._is_round_trip(entries, source)):
             self._write_entries(self._make_content(initial_value), entries, counts)
         elif not entries and counts["step"]:
             self.adopt_stored_state()
@@ -280,7 +288,7 @@ class AdamState(TableState):
         self._last_step = (0, 0)
 
     def load_entries(
-        self, entries: dict[str, torch.Tensor], counts: dict[str, Any], initial_value: float
+        self, entries: dict[str, torch.Tensor], counts: dict[str, Any], initial_value: float, source: object
     ) -> None:
         copies = self._saved_copies
         # An in-place load of a checkpoint without ROW_STEP changes only the moments.
@@ -292,7 +300,7 @@ class AdamState(TableState):
         )
         if entries and (has_old_counts or ROW_STEP not in entries) and not is_reference(entries["exp_avg"]):
             entries = entries | {ROW_STEP: self._make_zero_counts()}
-        super().load_entries(entries, counts, initial_value)
+        super().load_entries(entries, counts, initial_value, source)
 
     def prepare_step(self, group: Mapping[str, Any], ids: NDArray[np.int64]) -> None:
         step, table = self.counts["step"], self._weight.table

@@ -25,11 +25,15 @@ from batchstore.torch._deferred_zero_grad import DeferredZeroGrad
 from batchstore.torch._fork import ForkOwnership
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
 from batchstore.torch._options import SaveRows
+from batchstore.torch._rank_loads import register_rank
 from batchstore.torch._snapshots import drop_unreferenced_snapshots, is_reference
 from batchstore.torch._version import disable_compilation, forbid_data_access, forbid_data_assignment
 
 _GRAD = torch.Tensor.grad
 _REQUIRES_GRAD = torch.Tensor.requires_grad
+_FROZEN_REFUSAL = (
+    "a frozen module never writes. To overwrite the table, call requires_grad_() on the module first."
+)
 
 _weights: "weakref.WeakValueDictionary[int, TableWeight]" = weakref.WeakValueDictionary()
 
@@ -93,6 +97,7 @@ class TableWeight(torch.nn.Parameter):
         self.collective_counts = CollectiveCounts()
         self.ownership = ForkOwnership()
         _weights[id(self)] = self
+        register_rank()
 
     def __repr__(self) -> str:
         return f"TableWeight({self.table!r}, device='{self.device}', requires_grad={self.requires_grad})"
@@ -219,28 +224,29 @@ class TableWeight(torch.nn.Parameter):
         self._copy_monitor.add_copy(copy := self._make_content(save_rows).copy_entries(["weight"])["weight"])
         return copy.export_tensor()
 
-    def _check_tied_entry(self, key: str, entry: torch.Tensor, load_token: object) -> None:
+    def _store_entry(self, content: TableContent, key: str, entry: torch.Tensor, load_token: object) -> None:
         """Tied local weights share one entry, whereas here the last copy would revert a change of another."""
-        if len(self.modules) < 2 or is_reference(entry):
-            return
         token, other_key, checksum = self._last_tied_entry
-        self._last_tied_entry = load_token, key, compute_checksum(entry)
-        if token is load_token and checksum != self._last_tied_entry[2]:
-            raise UnsupportedOperationError(
-                f"{other_key} was loaded, but {key} has other rows for the same table {self.table.name!r}; "
-                "give both keys the same tensor"
-            )
+        if token is load_token:
+            if compute_checksum(entry) != checksum:  # One may be a reference to the rows of the other.
+                refusal = f"{key} would revert {other_key}; give both keys the same tensor"
+                content.check_stored({"weight": entry}, refusal)
+            return
+        if len(self.modules) > 1:
+            self._last_tied_entry = load_token, key, compute_checksum(entry)
+        self.ownership.check_writer(self.table.name)
+        self._is_written = True
+        content.write_entries({"weight": entry})
 
     def load_entry(self, prefix: str, entry: Any, load_token: object) -> None:
         """`prefix` is that of the module in the state dict. `load_token` identifies the model's load."""
         content = self._make_content(self.save_rows)
         content.check_entries({"weight": entry}, prefix)
-        self._check_tied_entry(f"{prefix}weight", entry, load_token)
         if not is_reference(entry) or entry[1]:
             if self.requires_grad:
-                self.ownership.check_writer(self.table.name)
-                self._is_written = True
-            content.write_entries({"weight": entry}, is_frozen=not self.requires_grad)
+                self._store_entry(content, f"{prefix}weight", entry, load_token)
+            else:
+                content.check_stored({"weight": entry}, _FROZEN_REFUSAL)
         elif self._was_trainable:
             message = (
                 f"{prefix}weight was saved without its rows while table {self.table.name!r} was frozen, "

@@ -70,10 +70,12 @@ def train_in_worker(_, table, optimizer_type):
     run_steps(model := Model(Embedding(table, freeze=False)), optimizer_type(model))
 
 
-@pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
-def test_moving_an_optimizer_keeps_the_steps_of_other_trainers(table, optimizer_type):
+@pytest.mark.parametrize(
+    ("optimizer_type", "continue_state"), [(Adagrad, True), (SparseAdam, True), (Adagrad, False)]
+)
+def test_moving_an_optimizer_keeps_the_steps_of_other_trainers(table, optimizer_type, continue_state):
     """Accelerator.prepare moves the tensors of state_dict() to its device, and loads them."""
-    optimizer = optimizer_type(Embedding(table, freeze=False), continue_state=True)
+    optimizer = optimizer_type(Embedding(table, freeze=False), continue_state=continue_state)
     state_dict = optimizer.state_dict()
     state = state_dict["state"][0]
     state_dict["state"][0] = {
@@ -140,6 +142,8 @@ def check_async_save(rank, table, directory, options):
         name: checkpoint.state_dict_saver.AsyncCheckpointerType(value) for name, value in options.items()
     }
     rows, module = torch.arange(400.0).view(100, 4), Embedding(table, freeze=False)
+    module(ALL_IDS)
+    torch.distributed.barrier()  # Otherwise one rank may finish both loads before the other uses the table.
     module.load_state_dict({"weight": rows})
     future = checkpoint.async_save(module.state_dict(), checkpoint_id=directory, **options)
     module.load_state_dict({"weight": -rows})

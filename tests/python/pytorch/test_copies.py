@@ -167,10 +167,11 @@ def test_distributed_checkpoint_without_load_state_dict_raises(table, tmp_path, 
     [
         lambda states, weight: states[weight]["sum"][:10].fill_(5),
         lambda states, weight: states[weight]["sum"].numpy().fill(5),
+        lambda states, weight: setattr(states[weight]["sum"], "data", torch.ones(100, 4)),
         lambda states, weight: states[weight].update(sum=torch.ones(100, 4)),
         lambda states, weight: states.update({weight: {**states[weight], "sum": states[weight]["sum"] * 2}}),
     ],
-    ids=["in_place", "numpy", "assignment", "new_dict"],
+    ids=["in_place", "numpy", "data", "assignment", "new_dict"],
 )
 def test_change_of_optimizer_state_reaches_the_table(table, edit_state):
     def train_model(model):
@@ -208,6 +209,31 @@ def test_round_trip_of_a_new_optimizer_keeps_the_stored_state(table):
         run_steps(model, optimizer)
     optimizer.load_state_dict(initial)
     assert not table.open_optimizer_state("adagrad").get(ALL_IDS).any()
+
+
+def train_in_worker(_, table):
+    run_steps(model := Model(Embedding(table, freeze=False)), Adagrad(model))
+
+
+@pytest.mark.parametrize("continue_state", [False, True])
+def test_restore_undoes_the_steps_of_workers(table, continue_state):
+    optimizer = Adagrad(Embedding(table, freeze=False), continue_state=continue_state)
+    saved = optimizer.state_dict()
+    torch.multiprocessing.spawn(train_in_worker, (table,))
+    optimizer.load_state_dict(saved)
+    assert not table.open_optimizer_state("adagrad").get(ALL_IDS).any()
+
+
+@pytest.mark.parametrize("options", [("snapshot", "snapshot"), (True, "snapshot"), ("snapshot", True)])
+@pytest.mark.parametrize("index", [0, 1])
+def test_reference_does_not_revert_a_tied_entry(table, options, index):
+    model = torch.nn.ModuleList(Embedding(table, freeze=False, save_rows=option) for option in options)
+    saved, rows = model.state_dict(), table.get(ALL_IDS)
+    with pytest.raises(UnsupportedOperationError, match="both keys the same tensor"):
+        model.load_state_dict(saved | {f"{index}.weight": torch.ones(100, 4)})
+    table.put(0, [2] * 4)
+    model.load_state_dict(saved)
+    assert torch.equal(table.get(ALL_IDS), rows)
 
 
 @pytest.mark.parametrize("index", [0, 1])

@@ -123,6 +123,7 @@ def test_second_optimizer_of_a_weight_must_choose_its_state(create_table, optimi
     step_row(module, first := optimizer_type(module, lr=1))
     with pytest.raises(UnsupportedOperationError, match="another optimizer"):
         step_row(module, second := optimizer_type(module, lr=1))
+    assert table.get(0)[0] == pytest.approx(-1, abs=1e-4)
     second.load_state_dict(first.state_dict())
     step_row(module, second)
     step_row(module, optimizer_type(module, lr=1, continue_state=True))

@@ -187,10 +187,45 @@ def check_copy_of_a_wrapper(_, table):
     assert not hasattr(wrapper.module[0].weight, "parallel_model")
 
 
+def check_copy_of_a_wrapper_without_dense_parameters(_, table):
+    wrapper = copy.deepcopy(DistributedDataParallel(Embedding(table, freeze=False)))
+    assert list(wrapper.state_dict()) == ["module.weight"]
+    assert torch.equal(wrapper(IDS), table.get(IDS))
+    with pytest.raises(UnsupportedOperationError, match="wrap it again"):
+        wrapper(IDS).sum().backward()
+
+
+def check_wrapper_of_an_earlier_release(_, table):
+    """Its pickle names a hook and a submodule in batchstore.torch._distributed."""
+    wrapper = DistributedDataParallel(module := Embedding(table, freeze=False))
+    module.reducer_placeholder = torch.nn.ParameterList([torch.empty(0)])
+    torch.save(wrapper, file := io.BytesIO(), _use_new_zipfile_serialization=False)
+    content = file.getvalue()
+    for present_name, name in (
+        (b"batchstore.torch._data_parallel\n_record_forward_pass", b"_record_forward_pass"),
+        (b"torch.nn.modules.container\nParameterList", b"_Placeholder"),
+    ):
+        assert present_name in content
+        content = content.replace(present_name, b"batchstore.torch._distributed\n" + name)
+    loaded = torch.load(io.BytesIO(content), weights_only=False)
+    assert list(loaded.state_dict()) == ["module.weight"]
+    assert torch.equal(loaded(IDS), table.get(IDS))
+
+
+class ModelWithOwnNames(torch.nn.Linear):
+    def named_parameters(self, prefix="", recurse=True):
+        return super().named_parameters(prefix, recurse)
+
+
+def check_wrapper_without_tables(rank, _):
+    wrapper = copy.deepcopy(DistributedDataParallel(ModelWithOwnNames(1, 1)))
+    wrapper(torch.tensor([float(rank)])).backward()
+    assert wrapper.module.weight.grad == 0.5
+
+
 def check_unpickled_wrapper(rank, table):
     """It has no hook that averages the gradients, so a step would apply their sum."""
-    model = torch.nn.Sequential(Embedding(table, freeze=False, save_rows=False), torch.nn.Linear(4, 1))
-    torch.save(DistributedDataParallel(model), file := io.BytesIO())
+    torch.save(DistributedDataParallel(Embedding(table, freeze=False, save_rows=False)), file := io.BytesIO())
     file.seek(0)
     wrapper = torch.load(file, weights_only=False)
     (wrapper(ALL_IDS) * (rank + 1)).sum().backward()
@@ -212,7 +247,14 @@ def check_second_wrapper_without_synchronization(rank, table):
 
 @pytest.mark.parametrize(
     "check_rank",
-    [check_copy_of_a_wrapper, check_unpickled_wrapper, check_second_wrapper_without_synchronization],
+    [
+        check_copy_of_a_wrapper,
+        check_copy_of_a_wrapper_without_dense_parameters,
+        check_wrapper_of_an_earlier_release,
+        check_wrapper_without_tables,
+        check_unpickled_wrapper,
+        check_second_wrapper_without_synchronization,
+    ],
 )
 def test_two_wrappers(create_table, tmp_path, check_rank):
     run_ranks(tmp_path, check_rank, create_table())

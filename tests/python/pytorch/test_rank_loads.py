@@ -1,12 +1,14 @@
 """A load waits for each rank that uses the table, and writes only values on which they agree."""
 
+import contextlib
 import datetime
 import time
+from unittest import mock
 
 import pytest
 import torch
-from batchstore import UnsupportedOperationError
-from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD
+from batchstore import Table, UnsupportedOperationError
+from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD, drop_snapshots
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
@@ -28,8 +30,8 @@ def load_value(module, value):
     module.load_state_dict({"weight": torch.full((100, 4), float(value))})
 
 
-def expect_timeout(function, *arguments):
-    get_store().set_timeout(datetime.timedelta(seconds=0.5))
+def expect_timeout(function, *arguments, timeout_seconds=0.5):
+    get_store().set_timeout(datetime.timedelta(seconds=timeout_seconds))
     with pytest.raises(UnsupportedOperationError, match=r"timeout.*does not load the same values"):
         function(*arguments)
     get_store().set_timeout(datetime.timedelta(seconds=300))
@@ -173,6 +175,53 @@ def check_prefetch_across_a_load(rank, table):
     assert module(prefetched).eq(1).all()
 
 
+def check_slow_writer(rank, table):
+    """Rank 1 has found the rows that differ before another rank writes them."""
+    module, put_rows = Embedding(table, freeze=False), Table.put
+    module(ALL_IDS)
+    distributed.barrier()
+
+    def delay_put(*arguments):
+        if rank == 1:
+            get_store().set("has_compared", "1")
+            time.sleep(0.5)
+        get_store().wait(["has_compared"])
+        put_rows(*arguments)
+
+    with mock.patch.object(Table, "put", delay_put):
+        load_value(module, 1)
+    if rank == 0:
+        table.put(0, [7] * 4)
+    distributed.barrier()
+    assert table.get(0)[0] == 7
+
+
+def check_abandoned_load(rank, table):
+    """Rank 1 sees the load of rank 0, which times out before rank 2 starts."""
+    (module := Embedding(table, freeze=False))(ALL_IDS)
+    distributed.barrier()
+    if rank == 2:
+        get_store().wait(["has_timed_out"])
+    expect_timeout(load_value, module, 1, timeout_seconds=2 if rank == 1 else 0.5)
+    get_store().set("has_timed_out", "1")
+    assert not table.get(ALL_IDS).any()
+
+
+def check_reused_snapshot_name(rank, table):
+    """A checkpoint may have any rank's reference, so drop_snapshots on rank 0 must keep that snapshot."""
+    module = Embedding(table, freeze=False, save_rows="snapshot")
+    optimizer = SparseSGD(module, process_group=distributed.group.WORLD)
+    module.state_dict()
+    step_all_rows(module, optimizer)
+    if rank == 0:
+        drop_snapshots(module, keep=[])
+        module.state_dict()
+    distributed.barrier()
+    references = [None] * 3
+    distributed.all_gather_object(references, module.state_dict()["weight"].tolist())
+    assert references == [references[0]] * 3
+
+
 CHECKS = [
     check_load_on_one_rank,
     check_slow_reader,
@@ -185,6 +234,9 @@ CHECKS = [
     check_subgroup,
     check_state_broadcast,
     check_prefetch_across_a_load,
+    check_slow_writer,
+    check_abandoned_load,
+    check_reused_snapshot_name,
 ]
 
 
@@ -213,3 +265,20 @@ def test_load_does_not_wait_for_a_rank_that_has_left(create_table, tmp_path, mon
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.multiprocessing.spawn(load_after_the_other_rank_has_left, (table := create_table(), tmp_path), 2)
     assert table.get(ALL_IDS).eq(1).all()
+
+
+def repeat_load_after_a_put(rank, table):
+    load_value(module := Embedding(table, freeze=False), 1)
+    distributed.barrier()
+    table.put(ALL_IDS, torch.full((100, 4), 2.0))
+    distributed.barrier()
+    if rank == 0:  # Rank 1 may still be evaluating the rows of the put.
+        get_store().set_timeout(datetime.timedelta(seconds=0.5))
+        with contextlib.suppress(UnsupportedOperationError):
+            load_value(module, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put does not outdate the ranks' last load")
+def test_repeated_load_after_a_put_waits_for_the_other_rank(create_table, tmp_path):
+    run_ranks(tmp_path, repeat_load_after_a_put, table := create_table())
+    assert table.get(ALL_IDS).eq(2).all()

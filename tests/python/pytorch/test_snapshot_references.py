@@ -5,7 +5,7 @@ import os
 
 import pytest
 import torch
-from batchstore import ArgumentTypeError, NotFoundError, UnsupportedOperationError
+from batchstore import ArgumentTypeError, NotFoundError, Table, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, drop_snapshots
 from support.torch_models import ALL_IDS, IDS, Model, run_steps, save_and_load
 from torch.testing import assert_close
@@ -61,6 +61,31 @@ def test_snapshot_is_reused_until_any_process_writes(table):
     table.put(1, [8] * 4)
     module.load_state_dict(saved)
     assert (table.get(1)[0], count_snapshots(table)) == (7, 2)
+
+
+def test_snapshot_is_reused_after_a_load_that_writes_nothing(table):
+    """A rank whose load comes after another rank's state_dict() must refer to the same snapshot."""
+    module = Embedding(table, freeze=False, save_rows="snapshot")
+    saved = module.state_dict()
+    module.load_state_dict({"weight": table.get(ALL_IDS)})
+    assert torch.equal(module.state_dict()["weight"], saved["weight"])
+
+
+def test_first_write_of_a_row_outdates_the_snapshot(create_table):
+    module = Embedding(table := create_table(unwritten_rows="error"), freeze=False, save_rows="snapshot")
+    module.state_dict()
+    table.put(5, [1] * 4)
+    assert torch.equal(module.state_dict()["weight"], module.state_dict()["weight"])
+    assert count_snapshots(table) == 2
+
+
+def test_snapshot_after_a_step_needs_no_export(table, monkeypatch):
+    model = Model(Embedding(table, freeze=False, save_rows="snapshot"))
+    model.state_dict()
+    run_steps(model, Adagrad(model))
+    monkeypatch.delattr(Table, "export")
+    model.state_dict()
+    assert count_snapshots(table) == 2
 
 
 def test_drop_snapshots_keeps_those_of_the_given_state_dicts(table):
