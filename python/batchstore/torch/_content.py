@@ -18,7 +18,7 @@ from batchstore.torch._copies import TableCopy, compute_checksum
 from batchstore.torch._inherited_state import find_stored_state
 from batchstore.torch._memory import has_memory_for_copy
 from batchstore.torch._options import SaveRows
-from batchstore.torch._rank_loads import LoadBarrier
+from batchstore.torch._rank_loads import LoadBarrier, SkippedLoad
 from batchstore.torch._snapshots import (
     find_or_create_snapshot,
     get_client,
@@ -85,7 +85,10 @@ class TableContent:
     def _find_source(self, table: Table | None) -> Table | None:
         return find_stored_state(table, self.kind) if self.kind and table is not None else table
 
-    def _read_chunk(self, source: Table | None, ids: torch.Tensor) -> torch.Tensor:
+    def _find_skipped_load(self) -> SkippedLoad | None:
+        return create_load_barrier(self.table, self.kind).find_skipped_load()
+
+    def _read_chunk(self, source: Table | SkippedLoad | None, ids: torch.Tensor) -> torch.Tensor:
         """Returns the stored values. Those of a missing state, or of Adam's missing step counts, are 0."""
         rows = torch.zeros(len(ids), 0, device="cpu") if source is None else source.get(ids)
         missing_count = sum(self.widths.values()) - rows.shape[1]
@@ -105,7 +108,9 @@ class TableContent:
             raise self._make_copy_error(
                 "it and the other copies of tables would take over half of the memory"
             )
-        source = None if self.is_initial and self.kind else self._find_source(self._resolve_table())
+        source = self._find_skipped_load() or (
+            None if self.is_initial and self.kind else self._find_source(self._resolve_table())
+        )
         with torch.inference_mode(False):
             shapes = {name: (self.row_count, self.widths[name]) for name in names}
             matrices = {name: torch.empty(shapes[name], dtype=self.dtype, device="cpu") for name in names}
@@ -124,6 +129,9 @@ class TableContent:
         return UncopyableTableError(f"table {self.table.name!r} cannot be copied: {cause}")
 
     def _create_reference(self) -> torch.Tensor:
+        if (load := self._find_skipped_load()) and load.reference is not None:
+            return load.reference
+        create_load_barrier(self.table, self.kind).check_loaded()
         table = self._resolve_table()
         with torch.inference_mode(False):
             return make_reference(table, None if self.is_initial else find_or_create_snapshot(table))
@@ -191,6 +199,19 @@ class TableContent:
         with barrier.coordinate_load(lambda: compute_entries_checksum(entries)) as is_current:
             if is_current:
                 self._write_rows(entries, refusal=None)
+            else:
+                barrier.record_skipped_load(self._copy_load(entries))
+
+    def _copy_load(self, entries: Entries) -> SkippedLoad:
+        name, entry = next(iter(entries.items()))
+        if is_reference(entry):
+            snapshot = open_snapshot(self._resolve_table(), name, entry)
+            return SkippedLoad(self._find_source(snapshot), entry.clone())
+        dtype = self.dtype if self.kind else get_torch_dtype(self.table.dtype)
+        rows = torch.zeros(self.row_count, sum(self.widths.values()), dtype=dtype, device="cpu")
+        for name, entry in entries.items():  # Only a step omits one, and it raises after a skipped load.
+            rows[:, self._get_columns(name)] = entry.detach().to("cpu", dtype) - self.initial_value
+        return SkippedLoad(rows)
 
     def check_stored(self, entries: Entries, refusal: str) -> None:
         """Raises for the first row that differs. `refusal` explains why it is not written."""

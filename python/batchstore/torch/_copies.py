@@ -84,9 +84,9 @@ class TableCopy:
     def is_exported_as(self, tensor: torch.Tensor | None) -> bool:
         """An assignment to its `.data` makes it another tensor."""
         rows = self._rows
-        if tensor is None or rows is None or self._tensor() is not tensor:
+        if tensor is None or rows is None or tensor.data_ptr() != rows.data_ptr():
             return False
-        return bool(rows.data_ptr() == tensor.data_ptr())
+        return self._tensor() is tensor
 
     def is_changed(self, ids: NDArray[np.int64] | None = None) -> bool:
         """With the `ids` of a lookup, each call after the first compares the checksums of only those rows."""

@@ -169,6 +169,9 @@ class PrefetchedInput:
             rows = _Reads([lookup.make_read(lookup.ids) for lookup in lookups]).wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
             rows[index] = rows[index].index_copy(0, indices, new_rows)
+        for index, lookup in enumerate(lookups):
+            if skipped_load := lookup.weight.load_barrier.find_skipped_load():
+                rows[index] = skipped_load.get(lookup.ids)
         for input in self.inputs:  # Compiled graphs read them.
             if input.is_cuda:
                 input.record_stream(torch.cuda.current_stream(input.device))

@@ -1,7 +1,8 @@
 """Keeps one rank's load from changing a table that another rank is using.
 
 Invariant: a rank writes only values that every other rank which uses the table is loading or has just loaded.
-A load returns only after the ranks that share it have stopped writing.
+A load returns only after the ranks that share it have stopped writing. A rank that starts late skips the
+loads that another has already replaced, and reads their values from a SkippedLoad.
 Each rank publishes its status in the default group's store. A collective would pair with an unrelated one of
 a rank that does not load, and could not tell which ranks use the table.
 """
@@ -18,9 +19,11 @@ from collections.abc import Callable, Iterator
 from dataclasses import asdict, dataclass, field
 from typing import Any
 
+import torch
 from torch import distributed
 
 from batchstore.errors import UnsupportedOperationError
+from batchstore.table import Table
 from batchstore.torch._version import count_ranks
 
 _POLL_SECONDS = 0.005
@@ -30,6 +33,20 @@ _LOAD_RULE = (
     "All ranks share the table, so each rank that has used it must load the same values, with no collective "
     "in between. To evaluate other rows on one rank, load them into a deepcopy of the model."
 )
+
+
+@dataclass(frozen=True)
+class SkippedLoad:
+    """The values of a load, as the table would store them."""
+
+    source: torch.Tensor | Table | None  # A matrix or a snapshot. None is an optimizer state of zeros.
+    reference: torch.Tensor | None = None  # The entry, if it refers to a snapshot.
+
+    def get(self, ids: torch.Tensor) -> torch.Tensor:
+        """Like Table.get."""
+        if isinstance(self.source, Table):
+            return self.source.get(ids)
+        return torch.zeros(len(ids), 0, device="cpu") if self.source is None else self.source[ids]
 
 
 @dataclass
@@ -59,7 +76,7 @@ class _RankStatuses:
         }
         self._statuses: dict[str, _Status] = defaultdict(_Status)
         self._used_targets: set[str] = set()
-        self.overwritten_targets: set[str] = set()  # Another rank has stored a later load than this one's.
+        self.skipped_loads: dict[str, SkippedLoad] = {}  # By target, if that is this rank's last load.
         self._publish_value(f"rank/{self._rank}", self._registration)
 
     def _publish_value(self, key: str, value: object) -> None:
@@ -113,7 +130,7 @@ class _RankStatuses:
             status.loaded.append(checksum)
             status.pending, status.is_writing = None, True
             self._publish_status(target)
-            (self.overwritten_targets.discard if is_current else self.overwritten_targets.add)(target)
+            self.skipped_loads.pop(target, None)
             yield is_current
         finally:
             status.pending, status.is_writing = None, False
@@ -122,7 +139,7 @@ class _RankStatuses:
             self._wait_for_writes(target, checksum, description)
 
     def _wait_for_agreement(self, target: str, description: str) -> bool:
-        """Returns False if a rank has finished this load and a later one before this rank used the table."""
+        """Returns False if a rank has finished this load without this rank, and has begun a later one."""
         own, start_time = self._statuses[target], time.monotonic()
         own_loads, has_waited = [*own.loaded, own.pending], True
         while has_waited:  # One rank may have given up its load during the wait for another.
@@ -131,11 +148,15 @@ class _RankStatuses:
                 obstacle = f"rank {rank} does not load the same values into {description}. {_LOAD_RULE}"
                 for other in self._poll_status(target, rank, start_time, obstacle):
                     has_conflict = other.conflict_count > own.conflict_count
-                    if not has_conflict and own.pending in (other.pending, *other.loaded[-1:]):
-                        break
-                    if target not in self._used_targets and other.loaded[: len(own_loads)] == own_loads:
+                    other_loads = other.loaded + ([] if other.pending is None else [other.pending])
+                    if other_loads[: len(own_loads)] == own_loads and other_loads[-1] != own.pending:
                         return False
-                    # A rank that is repeating this rank's earlier loads will proceed without it.
+                    # A rank that is repeating this rank's earlier loads may be about to write one.
+                    is_repeating = other.pending is not None and own.loaded[: len(other_loads)] == other_loads
+                    last_loads = [] if is_repeating else other.loaded[-1:]
+                    if not has_conflict and own.pending in (other.pending, *last_loads):
+                        break
+                    # Such a rank will proceed without this one.
                     repeated_loads = None, *own.loaded[-1:], *own.loaded[len(other.loaded) :][:1]
                     if has_conflict or (
                         other.conflict_count == own.conflict_count and other.pending not in repeated_loads
@@ -204,18 +225,26 @@ class LoadBarrier:
     target: str
     description: str
 
+    def find_skipped_load(self) -> SkippedLoad | None:
+        """Returns this rank's last load, unless the table holds it."""
+        statuses = _find_statuses()
+        return None if statuses is None else statuses.skipped_loads.get(self.target)
+
+    def record_skipped_load(self, load: SkippedLoad) -> None:
+        if statuses := _find_statuses():
+            statuses.skipped_loads[self.target] = load
+
     def check_loaded(self) -> None:
         """Raises if the table does not hold this rank's last load."""
-        if (statuses := _find_statuses()) and self.target in statuses.overwritten_targets:
+        if self.find_skipped_load():
             raise UnsupportedOperationError(
                 f"another rank has replaced the values that this rank loaded into {self.description}; "
-                "call torch.distributed.barrier() on all ranks before each load"
+                "load the same values on all ranks, and call torch.distributed.barrier() before each load"
             )
 
     def record_read(self) -> None:
         """From now on, the other ranks' loads wait for this rank."""
         if statuses := _find_statuses():
-            self.check_loaded()
             statuses.record_read(self.target)
 
     def record_step(self, is_independent: bool) -> None:

@@ -134,7 +134,6 @@ class TableState(MutableMapping[str, Any]):
 
     def _copy_stored_entries(self, names: list[str]) -> dict[str, TableCopy]:
         self._check_ownership()
-        self.load_barrier.check_loaded()
         self._observe_writes()
         return self._make_content().copy_entries(names)
 

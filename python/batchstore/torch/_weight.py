@@ -200,19 +200,15 @@ class TableWeight(torch.nn.Parameter):
         widths, is_initial = {"weight": self.shape[1]}, not self._was_trainable and save_rows != "snapshot"
         return TableContent(self.table, len(self), self.dtype, widths, save_rows, is_initial=is_initial)
 
-    def _prepare_copy(self) -> None:
-        self.load_barrier.check_loaded()
-        self._copy_monitor.check_copies()
-
     def read_rows(self) -> torch.Tensor:
         """Returns a copy on the weight's device, which the program may change."""
-        self._prepare_copy()
+        self._copy_monitor.check_copies()
         return self._make_content(self.save_rows).read_matrices(["weight"])["weight"].to(self.device)
 
     @disable_compilation
     def detach(self) -> torch.Tensor:
         """Returns a copy on the CPU. After a change of it, the weight's next use raises."""
-        self._prepare_copy()
+        self._copy_monitor.check_copies()
         self._copy_monitor.add_copy(
             copy := self._make_content(self.save_rows).copy_matrices(["weight"])["weight"]
         )
@@ -220,7 +216,7 @@ class TableWeight(torch.nn.Parameter):
 
     def copy_entry(self, save_rows: SaveRows) -> torch.Tensor:
         """Like detach, but may return a reference to a snapshot."""
-        self._prepare_copy()
+        self._copy_monitor.check_copies()
         self._copy_monitor.add_copy(copy := self._make_content(save_rows).copy_entries(["weight"])["weight"])
         return copy.export_tensor()
 

@@ -142,8 +142,6 @@ def check_async_save(rank, table, directory, options):
         name: checkpoint.state_dict_saver.AsyncCheckpointerType(value) for name, value in options.items()
     }
     rows, module = torch.arange(400.0).view(100, 4), Embedding(table, freeze=False)
-    module(ALL_IDS)
-    torch.distributed.barrier()  # Otherwise one rank may finish both loads before the other uses the table.
     module.load_state_dict({"weight": rows})
     future = checkpoint.async_save(module.state_dict(), checkpoint_id=directory, **options)
     module.load_state_dict({"weight": -rows})

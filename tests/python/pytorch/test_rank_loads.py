@@ -9,6 +9,7 @@ import pytest
 import torch
 from batchstore import Table, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD, drop_snapshots
+from batchstore.torch._rank_loads import _RankStatuses
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
@@ -109,17 +110,65 @@ def check_different_initial_loads(rank, table):
 
 
 def check_late_start(rank, table):
-    """Rank 0 finishes two loads before the others start theirs."""
-    module = Embedding(table, freeze=False)
+    """Rank 0 finishes all loads before the others start theirs."""
+    optimizer = Adagrad(module := Embedding(table, freeze=False), initial_accumulator_value=0.5)
     if rank:
         get_store().wait(["has_loaded"])
-    load_value(module, 1)
-    if rank:
-        with pytest.raises(UnsupportedOperationError, match="another rank has replaced"):
-            module(ALL_IDS)
-    load_value(module, 2)
+    for value in (1, 2, 4, 1, 4):
+        module.load_state_dict({"weight": (rows := torch.full((100, 4), float(value)))})
+        optimizer.load_state_dict(optimizer.state_dict() | {"state": {0: {"step": value, "sum": rows}}})
+        rows.zero_()
+        sums = optimizer.state_dict()["state"][0]["sum"]
+        assert all(each.eq(value).all() for each in (module(ALL_IDS), module.state_dict()["weight"], sums))
+        if rank and value == 2:
+            with pytest.raises(UnsupportedOperationError, match="another rank has replaced"):
+                step_all_rows(module, optimizer)
     get_store().set("has_loaded", "1")
-    assert module(ALL_IDS).eq(2).all()
+    assert table.get(ALL_IDS).eq(4).all()
+
+
+def check_late_start_with_references(rank, table):
+    module, checkpoints = Embedding(table, freeze=False, save_rows="snapshot"), [{}, {}]
+    for value in (0, 1) if rank == 0 else ():
+        table.put(ALL_IDS, torch.full((100, 4), float(value)))
+        checkpoints[value] = module.state_dict()
+    distributed.broadcast_object_list(checkpoints)
+    if rank:
+        get_store().wait(["has_loaded_references"])
+    for value, saved in enumerate(checkpoints):
+        module.load_state_dict(saved)
+        assert module(ALL_IDS).eq(value).all()
+        if rank and not value:
+            assert torch.equal(module.state_dict()["weight"], saved["weight"])
+    get_store().set("has_loaded_references", "1")
+    assert table.get(ALL_IDS).eq(1).all()
+
+
+def check_repeated_load_during_a_late_load(rank, table):
+    """The last finished load of rank 1 has the values of the third load of rank 0."""
+    module, wait_for_agreement = Embedding(table, freeze=False), _RankStatuses._wait_for_agreement
+
+    def delay_write(*arguments):
+        is_current = wait_for_agreement(*arguments)
+        get_store().set("has_agreed", "1")
+        time.sleep(0.2)
+        return is_current
+
+    if rank == 0:
+        load_value(module, 1)
+        load_value(module, 2)
+    distributed.barrier()
+    if rank == 1:
+        load_value(module, 1)
+        with mock.patch.object(_RankStatuses, "_wait_for_agreement", delay_write):
+            load_value(module, 2)
+        get_store().set("has_written", "1")
+        time.sleep(0.2)
+    if rank < 2:
+        get_store().wait(["has_agreed"])
+        load_value(module, 1)
+        get_store().wait(["has_written"])
+        assert module(ALL_IDS).eq(1).all()
 
 
 def check_independent_trainers(rank, table):
@@ -229,6 +278,8 @@ CHECKS = [
     check_initial_load_on_one_rank,
     check_different_initial_loads,
     check_late_start,
+    check_repeated_load_during_a_late_load,
+    check_late_start_with_references,
     check_independent_trainers,
     check_optimizer_load_on_one_rank,
     check_subgroup,
