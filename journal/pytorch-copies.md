@@ -47,6 +47,25 @@ The cost is a load that is proportional to the rows written since, on each rank.
 
 A pure "last value" status deadlocked on paper when a fast rank made two loads before a slow one started, so the status lists the loads since the last step.
 
+### What an independent test changed
+
+| Failure | Cause | Change |
+|---|---|---|
+| After a restart of torchrun on two nodes, no load waited | The keys had the restart count, which was 0 on one node and 1 on the other | Each rank registers a random id, under which it publishes |
+| A slow rank's load reverted a later `put` | A load returned after its own writes | It also waits for the other ranks' writes |
+| Ranks referred to different snapshots of the same rows | A process remembered outdated snapshots by name, also after a load that wrote nothing | It compares up to 16 rows that it has written, and otherwise exports the changes |
+| A rank that started two loads late raised in `state_dict()` | The table held the later load | See below |
+
+| Option for the late rank | Verdict |
+|---|---|
+| Require a barrier | The program is right with local weights. |
+| A second load waits for all ranks | Hangs a rank that loads alone, and a subgroup. |
+| Wait for a limited time | Still fails with enough skew. |
+| The late rank reads its own copy of a skipped load | Chosen. It costs one copy, only until that rank has caught up. |
+
+Two cases remain. A killed rank's status counts until its successor creates a module, because torch has no hook for a new group and no id of one that all nodes share.
+A repeated load after a `put` does not wait: telling it from a harmless repetition needs a count that all ranks agree on, and on paper each variant hung a late rank.
+
 ## The call stack
 
 | Use | Replacement |

@@ -168,7 +168,7 @@ def check_repeated_load_during_a_late_load(rank, table):
         get_store().wait(["has_agreed"])
         load_value(module, 1)
         get_store().wait(["has_written"])
-        assert module(ALL_IDS).eq(1).all()
+        assert table.get(ALL_IDS).eq(1).all()
 
 
 def check_independent_trainers(rank, table):
