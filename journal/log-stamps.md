@@ -49,6 +49,9 @@ The file is beside `cluster.toml`, and not below `nodes/`, so that the earlier p
 - **"Decodable" suffices for a rebuild.** With `simplex15`, the one holder that a commit had skipped passed for current, and the other seven were moved aside. The leader now also requires a holder of each unstable commit.
   The first version of that rule looked only at the synced holders, and never rebuilt in 4 of 200 seeds, because a commit that is announced again names fewer of them.
 - **An evicted server may always return.** A host-by-host stop evicts servers, whose copies were then moved aside with nothing to rebuild them from.
+- **A store that is not old is still the copy.** A leader that kept running announced lost commits to the holders that they had skipped. After the adoption, those waited forever for the bytes: 15 of 200 seeds
+  with `simplex15` ended with unreadable rows. `adopt-copy` now names these servers.
+- **Comparing the catalogs within each pool suffices.** With a copy of one pool, the merge took the other pool's newer catalog. It deleted a table of the copy, and kept a later one with zeros.
 - **The empty catalog generation at each branch is obsolete.** Without it, a running leader adopted the drops of an etcd that returned from a discarded history. It stays.
 - **`ExtentCheck` is inference.** It is the leader's check of the placement that a lookup declares, and the only guard when a plan arrives before the view. It stays.
 

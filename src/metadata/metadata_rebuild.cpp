@@ -158,6 +158,53 @@ absl::Status check_empty_servers(const ClusterConfig& config, const MetadataRepl
       fmt::join(names, " "));
 }
 
+// A holder that the last writes skipped is not old, so a leader that has kept running announces them to it.
+// It would wait forever for their bytes, which went with the other holders' stores.
+absl::Status check_discarded_commits(const ClusterConfig& config, const MetadataReplies& replies) {
+  std::vector<std::string> names;
+  for (ServerId server = 0; server < replies.size(); ++server) {
+    const std::optional<MetadataReply>& reply = replies[server];
+    if (!reply || reply->applied_index <= reply->complete_index) continue;
+    const auto has_refused_leader = [&](const Member& member) {
+      if (member.server >= replies.size() || !replies[member.server]) return false;
+      const MetadataReply& other = *replies[member.server];
+      return other.complete_index != 0 && other.log_stamp < member.required_stamp &&
+             other.view.epoch < get_stamp_epoch(reply->applied_index);
+    };
+    if (std::ranges::any_of(reply->view.members, has_refused_leader))
+      names.push_back(config.servers[server].name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return make_failed_precondition(
+      "a leader has announced later writes to these servers since the copy was put back: {}; stop them, and "
+      "put back their copies or empty their data directories",
+      fmt::join(names, " "));
+}
+
+// Every catalog lists the tables of all pools, but only a pool's own groups have their rows.
+absl::Status check_merged_tables(const ClusterConfig& config, std::span<const LoggedState> groups) {
+  const Catalog merged = merge_catalogs(groups);
+  for (GroupId group = 0; group < groups.size(); ++group) {
+    const Catalog& catalog = groups[group].catalog;
+    const auto in_pool =
+        std::views::filter([&](const TableSpec& table) { return table.pool == config.get_pool_id(group); });
+    const auto has_other_tables = [&](const Catalog& other) {
+      return !std::ranges::equal(catalog.tables | in_pool, other.tables | in_pool);
+    };
+    if (groups[group].view.epoch == 0 || !has_other_tables(merged)) continue;
+    for (GroupId other = 0; other < groups.size(); ++other) {
+      if (groups[other].view.epoch == 0 || !has_other_tables(groups[other].catalog)) continue;
+      const auto [first, second] = std::minmax(group, other);
+      return make_failed_precondition(
+          "groups {} and {} have different tables (catalog generations {} and {}); put back the same copy on "
+          "all servers of all pools, and empty the data directories of those that were added after it; if "
+          "the copy was taken during a change of the tables, pass --merge-catalogs",
+          first, second, groups[first].catalog.generation, groups[second].catalog.generation);
+    }
+  }
+  return absl::OkStatus();
+}
+
 // The counters of the result also exceed those of `floor`.
 ClusterMetadata make_metadata(const ClusterConfig& config, std::vector<LoggedState> groups,
                               const ClusterMetadata& floor) {
@@ -212,6 +259,7 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
                                                          const ClusterMetadata& stored,
                                                          const Adoption& adoption) {
   BATCHSTORE_RETURN_IF_ERROR(check_empty_servers(config, replies));
+  BATCHSTORE_RETURN_IF_ERROR(check_discarded_commits(config, replies));
   uint64_t history_id = adoption.min_history_id;
   for (const GroupView& view : stored.views) history_id = std::max(history_id, view.history_id + 1);
   for (std::optional<MetadataReply>& reply : replies) {
@@ -221,24 +269,8 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
     for (Member& member : reply->view.members) member.required_stamp = 0;
   }
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<LoggedState> groups, find_logged_states(config, layouts, replies));
-  for (GroupId group = 0; group < groups.size(); ++group) {
-    LoggedState& state = groups[group];
-    state.view.history_id = history_id;
-    // A change of the catalog waits only for the groups of the pools that it touches.
-    const PoolId pool = config.get_pool_id(group);
-    const GroupId first_group = get_operation_group(config, pool);
-    const Catalog& first_catalog = groups[first_group].catalog;
-    const auto in_pool = std::views::filter([&](const TableSpec& table) { return table.pool == pool; });
-    if (state.view.epoch == 0 || adoption.merges_catalogs ||
-        std::ranges::equal(state.catalog.tables | in_pool, first_catalog.tables | in_pool))
-      continue;
-    return make_failed_precondition(
-        "groups {} and {} have different tables (catalog generations {} and {}); put back the same copy on "
-        "all "
-        "servers, and empty the data directories of those that were added after it; if the copy was taken "
-        "during a change of the tables, pass --merge-catalogs",
-        first_group, group, first_catalog.generation, state.catalog.generation);
-  }
+  if (!adoption.merges_catalogs) BATCHSTORE_RETURN_IF_ERROR(check_merged_tables(config, groups));
+  for (LoggedState& state : groups) state.view.history_id = history_id;
   ClusterMetadata floor = stored;
   floor.catalog.generation = std::max(floor.catalog.generation, history_id);
   ClusterMetadata metadata = make_metadata(config, std::move(groups), floor);

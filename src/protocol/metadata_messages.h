@@ -56,6 +56,7 @@ struct MetadataReply {
   CommitIndex complete_index = 0;  // This and `stable_index` are as in FenceReply.
   CommitIndex stable_index = 0;
   LogStamp log_stamp = 0;
+  CommitIndex applied_index = 0;  // Above `complete_index` while the bytes of a commit are missing.
 };
 BATCHSTORE_DECLARE_PROTOBUF(MetadataReply);
 

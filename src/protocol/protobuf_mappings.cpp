@@ -40,7 +40,8 @@ BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, follow
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_generation, group,
                            backlogged)
 
-BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index, stable_index, log_stamp)
+BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index, stable_index, log_stamp,
+                           applied_index)
 
 BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 

@@ -42,7 +42,7 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
         context_.send(connection,
                       MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog(),
                                     context_.state.get_complete_index(), context_.state.get_stable_index(),
-                                    context_.state.get_log_stamp()});
+                                    context_.state.get_log_stamp(), context_.state.get_applied_index()});
       });
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <regex>
 
 #include "simulation/scenarios/catalog_scenario.h"
 #include "simulation/scenarios/cold_copy.h"
@@ -72,6 +73,10 @@ class OldStores : public CatalogScenario {
 
   void adopt_disks() {
     ASSERT_EQ(adopt_copy(*cluster_), absl::OkStatus());
+    reopen_copied_tables();
+  }
+
+  void reopen_copied_tables() {
     cluster_->tables = copied_tables_;
     table_ = &cluster_->tables.front();
     table_->spec = *cluster_->get_catalog().find_table(table_->spec.id);
@@ -179,14 +184,19 @@ TEST_P(AllOldStores, AreRefusedTogetherWithTheirEtcdInEachHistory) {
 }
 
 // The parameter is the seed, which chooses the layout, the writes and the instants of the copy and the crash.
-class RandomOldStores : public OldStores, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomOldStores, testing::Range(1, 25));
+class RandomOldStores : public OldStores, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    seed_ = GetParam();
+    start_cluster({.code = std::array{"replica3", "simplex7", "simplex15"}.at(seed_ % 3)});
+    cluster_->world.metadata.is_available = false;
+    write_rows();
+    copy_cluster();
+    write_rows();
+  }
 
-TEST_P(RandomOldStores, ServeNoOutdatedRow) {
-  seed_ = GetParam();
-  start_cluster({.code = std::array{"replica3", "simplex7", "simplex15"}.at(seed_ % 3)});
-  Random& random = cluster_->world.events.get_random();
-  const auto write_rows = [&] {
+  void write_rows() {
+    Random& random = cluster_->world.events.get_random();
     for (uint64_t count = random.draw_integer(1, 6); count > 0; --count) {
       run_for(random.draw_log_duration(1us, 300ms));
       std::vector<PendingCall> calls;
@@ -195,21 +205,51 @@ TEST_P(RandomOldStores, ServeNoOutdatedRow) {
             start_write(WriteKind::kAdd, {static_cast<int64_t>(random.draw_index(20))}, index % 2));
       for (const PendingCall& call : calls) ASSERT_EQ(wait_for_call(call), ErrorCode::kOk);
     }
-  };
-  cluster_->world.metadata.is_available = false;
-  write_rows();
-  copy_cluster();
-  write_rows();
+  }
+
+  void expect_no_outdated_row() {
+    exchange_disks(list_servers());
+    start_nodes();
+    // The fixture checks the rows that these return against the acknowledged writes.
+    std::vector<PendingCall> reads;
+    for (int64_t id = 0; id < 20; ++id) reads.push_back(start_read({id}, 0, /*timeout=*/5s));
+    const auto is_refused = [&](const PendingCall& read) { return wait_for_call(read) != ErrorCode::kOk; };
+    EXPECT_GT(std::ranges::count_if(reads, is_refused), 0);
+  }
+
+  void expect_all_rows() {
+    for (int64_t id = 0; id < 20; ++id) read_row(id);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomOldStores, testing::Range(1, 121));
+
+TEST_P(RandomOldStores, ServeNoOutdatedRow) {
   crash_nodes();
-  exchange_disks(list_servers());
-  start_nodes();
-  // The fixture checks the rows that these return against the acknowledged writes.
-  std::vector<PendingCall> reads;
-  for (int64_t id = 0; id < 20; ++id) reads.push_back(start_read({id}, 0, /*timeout=*/5s));
-  const auto is_refused = [&](const PendingCall& read) { return wait_for_call(read) != ErrorCode::kOk; };
-  EXPECT_GT(std::ranges::count_if(reads, is_refused), 0);
+  expect_no_outdated_row();
   adopt_disks();
-  for (int64_t id = 0; id < 20; ++id) read_row(id);
+  expect_all_rows();
+}
+
+// That leader changes the stores of the holders that the lost writes have skipped.
+TEST_P(RandomOldStores, AreAdoptedWholeOrRefusedUnderALeaderThatHasKeptRunning) {
+  const std::vector<DiskSnapshot> copies = disks_;
+  expect_no_outdated_row();
+  absl::Status status = adopt_copy(*cluster_);
+  for (int attempt = 0; attempt < 2 && !status.ok(); ++attempt) {
+    // Both refusals end their last list with the servers that need their copies again.
+    const std::string message(status.message());
+    const std::string names = message.substr(message.rfind(':'));
+    disks_ = copies;
+    for (const ServerId server : list_servers()) {
+      if (std::regex_search(names, std::regex(cluster_->servers[server].get_name() + "\\b")))
+        exchange_disks({server});
+    }
+    std::ranges::for_each(cluster_->servers, &Node::start);
+    status = adopt_copy(*cluster_);
+  }
+  ASSERT_EQ(status, absl::OkStatus());
+  reopen_copied_tables();
+  expect_all_rows();
 }
 
 TEST_F(OldStores, TakeNoWriteFromBeforeTheirAdoption) {

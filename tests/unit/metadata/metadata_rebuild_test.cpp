@@ -100,5 +100,34 @@ TEST_F(MetadataRebuild, GoesBackInTimeOnlyInAnAdoption) {
               testing::HasSubstr("the data directories of: s0"));
 }
 
+TEST_F(MetadataRebuild, AdoptsACopyOfOnePoolOnlyIfTheOtherPoolListsItsTables) {
+  config.group_count = 2;
+  config.group_pools = {0, 1};
+  config.other_pools.resize(1);
+  for (std::optional<MetadataReply>& reply : replies) {
+    reply->complete_index = make_stamp(5, 1);
+    reply->catalog.group_count = 2;
+    reply->catalog.tables[1].pool = 1;
+  }
+  MetadataReply copy = *replies[0];
+  for (Member& member : copy.view.members) {
+    member.server += 7;
+    config.servers.push_back({.group = 1});
+  }
+  replies.resize(14, copy);
+  const auto adopt_beside = [&](const std::vector<TableSpec>& tables) {
+    for (ServerId id = 0; id < 7; ++id)
+      replies[id]->catalog = {.generation = 3, .next_table_id = 4, .tables = tables, .group_count = 2};
+    const PoolLayouts layouts(2, make_layout("simplex7", 0).value());
+    return compute_adopted_metadata(config, layouts, replies, {}, {}).status().ToString();
+  };
+  const TableSpec& own_table = copy.catalog.tables[0];
+  const TableSpec& copied_table = copy.catalog.tables[1];
+  const auto is_refusal = testing::HasSubstr("groups 0 and 1 have different tables");
+  EXPECT_THAT(adopt_beside({own_table}), is_refusal);
+  EXPECT_THAT(adopt_beside({own_table, copied_table, {.id = 3, .name = "c", .pool = 1}}), is_refusal);
+  EXPECT_EQ(adopt_beside({copied_table, {.id = 3, .name = "c"}}), "OK");
+}
+
 }  // namespace
 }  // namespace batchstore
