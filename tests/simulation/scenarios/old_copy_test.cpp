@@ -1,4 +1,6 @@
 // Old disk copies that return after a takeover at which the latest stable index was on few disks.
+#include "metadata/metadata_format.h"
+#include "metadata/stable_index.h"
 #include "protocol/leader_messages.h"
 #include "simulation/scenarios/old_copy_fixture.h"
 
@@ -102,17 +104,28 @@ TEST_F(OldCopy, IsNotValidatedBySpares) {
   write_row(WriteKind::kPut, row_);
   run_for(5s);
 
-  // Spares could replace two of the four servers with the stable index, in epochs that are never resolved.
+  // Spares replace two of the four servers with the stable index, in epochs that are never resolved.
   cluster_->set_frame_hook(nullptr);
   for (const size_t index : {0, 1}) get_holder(index).crash();
   run_for(1s);
   for (const ServerId id : non_holders_) cluster_->servers[id].start();
   wait_for_state(holders_[1], MemberState::kOut);
+  // A record outside the servers would expose the copy before any spare joins.
+  std::ranges::for_each(cluster_->coordinators, &CoordinatorNode::erase_log_stamps);
+  GroupView view = cluster_->get_view(0);
+  for (Member& member : view.members) {
+    member.required_stamp = 0;
+    member.required_index = 0;
+  }
+  MetadataService& etcd = cluster_->world.metadata;
+  etcd.entries[get_view_key(0)] = {encode_metadata(view), ++etcd.revision};
+  etcd.entries.erase(get_stable_index_key(0));
   restart_coordinators();
   for (const size_t index : {2, 3}) get_holder(index).crash();
   get_primary().get_disk().restore_snapshot(old_copy);
   get_primary().start();
   run_for(10s);
+  ASSERT_NE(cluster_->get_view(0).members[holders_[1]].server, holders_[1]);
   EXPECT_EQ(wait_for_call(start_read({row_}, 0, /*timeout=*/2s)), ErrorCode::kUnavailable);
   get_holder(2).start();
   run_for(5s);
