@@ -40,6 +40,17 @@ Three consequences were not obvious:
   told the leader which pools to wait for, but an unrelated change in a failed pool would then block the call. So the client names the pools.
 - A lookup on several tables intersects the ranges of catalog generations of its plans. After a restore in one pool, the others must reach that generation, so the operation leader still sends its progress requests to all groups.
 
+## A name that leaves a pool
+
+Naming the replaced table's pool was not enough. With that pool's leader cut off from etcd, the first replacement had an unknown outcome. Its repetition replaced only the new table, so it
+succeeded while the old pool still served the first one.
+
+| option | result |
+|---|---|
+| Every publication waits for all pools | Rejected on paper: a failed pool stops all imports. |
+| The catalog keeps each removal until its pool confirms it | Exact, but a second etcd write and view change for every drop. Not built. |
+| `released_names` also records the removal of a name from a pool | Built, with no new stored field (`pool_names.pml`). The record ends after 256 changes, which leaves a known issue. |
+
 ## Left for migration
 
 Group ids are global, and `TableSpec::list_groups` names a table's groups. The active groups are still a prefix of the ids (`Catalog::group_count`), so removing a group needs a state per group, and a way to move

@@ -196,8 +196,24 @@ std::optional<std::string> OperationService::describe_delay(const AwaitChange& c
                : fmt::format("a server of group {} is unreachable", *group);
   }
   const std::optional<GroupId> group = find_unready_group(command.pools, generation);
-  if (!group) return std::nullopt;
+  if (!group) return describe_unreleased_name(command.names);
   return fmt::format("group {} has no leader, or etcd or too many of its servers are down", *group);
+}
+
+std::optional<std::string> OperationService::describe_unreleased_name(
+    std::span<const std::string> names) const {
+  const ClusterConfig& config = context_.environment.config;
+  const std::vector<ReleasedName>& releases = get_catalog().released_names;
+  for (const std::string& name : names) {
+    for (PoolId pool = 0; pool < config.count_pools(); ++pool) {
+      const auto release = std::ranges::find(releases, hash_name_in_pool(name, pool), &ReleasedName::hash);
+      if (release == releases.end() || !find_unready_group({&pool, 1}, release->generation)) continue;
+      return fmt::format(
+          "pool '{}' is down or cannot reach etcd, and may still serve an earlier table \"{}\"",
+          config.get_pool(pool).pool_name, name);
+    }
+  }
+  return std::nullopt;
 }
 
 void OperationService::answer_waiters() {

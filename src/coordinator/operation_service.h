@@ -42,6 +42,8 @@ class OperationService {
   void add_waiter(Waiter waiter);
   // Returns nullopt if the change is complete.
   std::optional<std::string> describe_delay(const AwaitChange& command) const;
+  // Returns nullopt unless a pool may still serve a table that has lost one of `names`.
+  std::optional<std::string> describe_unreleased_name(std::span<const std::string> names) const;
   void answer_waiters();
 
   const CoordinatorContext& context_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/cluster_layout.h"
 #include "metadata/snapshot_edit.h"
@@ -248,9 +249,23 @@ absl::btree_set<uint64_t> subtract_names(const Catalog& catalog, const Catalog& 
   return hashes;
 }
 
+// Returns the hash_name_in_pool of the names that `catalog` publishes in a pool, and `other` does not.
+absl::btree_set<uint64_t> subtract_pool_names(const Catalog& catalog, const Catalog& other) {
+  auto published = std::views::filter([](const TableSpec& table) {
+    return table.parent_id == 0 && is_published(table.state) && !table.is_temporary();
+  });
+  absl::btree_set<uint64_t> hashes;
+  for (const TableSpec& table : catalog.tables | published)
+    hashes.insert(hash_name_in_pool(table.name, table.pool));
+  for (const TableSpec& table : other.tables | published)
+    hashes.erase(hash_name_in_pool(table.name, table.pool));
+  return hashes;
+}
+
 // No request is accepted whose base is older than recent_changes, so older releases are forgotten.
-void record_released_names(const Catalog& previous, Catalog& catalog) {
-  const absl::btree_set<uint64_t> hashes = subtract_names(previous, catalog);
+void record_released_names(const Catalog& previous, const ClusterConfig& config, Catalog& catalog) {
+  absl::btree_set<uint64_t> hashes = subtract_names(previous, catalog);
+  if (config.count_pools() > 1) hashes.merge(subtract_pool_names(previous, catalog));
   std::erase_if(catalog.released_names, [&](const ReleasedName& name) {
     return hashes.contains(name.hash) || name.generation + kMaxRecentChangeCount <= catalog.generation;
   });
@@ -312,7 +327,7 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
     return reply;
   record_abandoned_snapshots(previous, catalog);
   ++catalog.generation;
-  record_released_names(previous, catalog);
+  record_released_names(previous, config, catalog);
   if (changes.size() >= kMaxRecentChangeCount) changes.erase(changes.begin());
   changes.push_back({request.change_id, reply.code});
   for (TableSpec& table : catalog.tables) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "common/bytes.h"
+
 namespace batchstore {
 
 bool has_table(const Catalog& catalog, const TableSpec& table) {
@@ -24,6 +26,10 @@ uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table) {
     if (other.get_pending_generation() == generation) pool = std::min(pool, other.pool);
   }
   return pool;
+}
+
+uint64_t hash_name_in_pool(const std::string& name, uint32_t pool) {
+  return hash_bytes(wire::encode(name, pool));
 }
 
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,

@@ -28,7 +28,7 @@ struct CatalogChange {
   BATCHSTORE_FIELDS(id, code)
 };
 
-// A name that a drop or rename has removed from the catalog.
+// A name that a drop or rename has removed from the catalog, or that a change has removed from one pool.
 struct ReleasedName {
   uint64_t hash = 0;
   uint64_t generation = 0;  // Of the last such change.
@@ -85,6 +85,9 @@ bool has_table(const Catalog& catalog, const TableSpec& table);
 // Returns the pool that takes the steps of `table`'s operation and keeps its lease: the lowest of that
 // operation's pools.
 uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table);
+
+// Returns the ReleasedName::hash for the removal of the published table `name` from `pool`.
+uint64_t hash_name_in_pool(const std::string& name, uint32_t pool);
 
 // Returns why the published table `name` cannot be replaced, if it exists and cannot.
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,

@@ -59,7 +59,7 @@ BATCHSTORE_DEFINE_PROTOBUF(AdvanceOperation, generation)
 
 BATCHSTORE_DEFINE_PROTOBUF(AbandonOperation, creation_id, pool)
 
-BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids, pools)
+BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids, pools, names)
 
 BATCHSTORE_DEFINE_PROTOBUF(RenewLease, table, snapshot, part, has_all_parts, is_released, pool)
 

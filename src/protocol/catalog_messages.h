@@ -118,6 +118,8 @@ struct AwaitChange {
   CatalogVersion version;
   std::vector<uint64_t> creation_ids;
   std::vector<uint32_t> pools;  // Empty for all.
+  // The answer also waits until every pool has applied the change that last removed one of these from it.
+  std::vector<std::string> names;
 };
 BATCHSTORE_DECLARE_PROTOBUF(AwaitChange);
 

@@ -32,11 +32,12 @@ std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables) {
 }
 
 Result<CatalogReply> wait_for_all_groups(const Client::State& client, const CatalogVersion& version,
-                                         const std::vector<PoolId>& pools) {
+                                         const std::vector<PoolId>& pools,
+                                         const std::vector<std::string>& names) {
   std::string delay;
   while (true) {
     Result<CatalogReply> reply =
-        submit_command(client, AwaitChange{version, {}, pools}, client.options.timeout);
+        submit_command(client, AwaitChange{version, {}, pools, names}, client.options.timeout);
     if (!reply.ok())
       return Status{reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
     if (!reply->is_pending) return reply;
@@ -45,8 +46,9 @@ Result<CatalogReply> wait_for_all_groups(const Client::State& client, const Cata
 }
 
 Status wait_for_earlier_change(const Client::State& client, const CatalogVersion& version,
-                               std::string_view fact, const std::vector<PoolId>& pools) {
-  Status status = wait_for_all_groups(client, version, pools).get_status();
+                               std::string_view fact, const std::vector<PoolId>& pools,
+                               const std::vector<std::string>& names) {
+  Status status = wait_for_all_groups(client, version, pools, names).get_status();
   if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
     return status;
   return {ErrorCode::kOutcomeUnknown,
@@ -71,7 +73,7 @@ Status confirm_refusal(const Client::State& client, const Status& refusal,
   }
   if (const uint64_t age = catalog.generation - version.generation; age < catalog.recent_changes.size())
     version.change_id = catalog.recent_changes[catalog.recent_changes.size() - 1 - age].id;
-  const Status status = wait_for_earlier_change(client, version, refusal.message, pools);
+  const Status status = wait_for_earlier_change(client, version, refusal.message, pools, names);
   return status.ok() ? refusal : status;
 }
 

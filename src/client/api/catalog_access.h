@@ -11,12 +11,14 @@ Result<CatalogReply> submit_command(const Client::State& client, const CatalogCo
 Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command);
 std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables);
 // Waits until all groups of `pools`, or of all pools if that is empty, have applied the catalog `version`.
-// Returns the catalog of one of their leaders. Requires a DeadlineScope.
+// `names` is as in AwaitChange. Returns the catalog of one of their leaders. Requires a DeadlineScope.
 Result<CatalogReply> wait_for_all_groups(const Client::State& client, const CatalogVersion& version,
-                                         const std::vector<PoolId>& pools = {});
+                                         const std::vector<PoolId>& pools = {},
+                                         const std::vector<std::string>& names = {});
 // After a change with an unknown outcome, a group may still contradict `fact`, which holds in `version`.
 Status wait_for_earlier_change(const Client::State& client, const CatalogVersion& version,
-                               std::string_view fact, const std::vector<PoolId>& pools = {});
+                               std::string_view fact, const std::vector<PoolId>& pools = {},
+                               const std::vector<std::string>& names = {});
 // Returns `refusal`, but kAlreadyExists only once their pools have the tables among `names`. It awaits no
 // later change, so that a group without a leader does not hide an older table.
 Status confirm_refusal(const Client::State& client, const Status& refusal,

@@ -49,6 +49,17 @@ const CreateTable* find_creation(const CatalogCommand& command) {
   return import != nullptr ? &import->table : std::get_if<CreateTable>(&command);
 }
 
+// Returns the names that `command` publishes. An import declares its own.
+std::vector<std::string> list_published_names(const CatalogCommand& command) {
+  std::vector<std::string> names;
+  if (const auto* creation = std::get_if<CreateTable>(&command)) names.push_back(creation->name);
+  if (const auto* rename = std::get_if<RenameTable>(&command)) names.push_back(rename->new_name);
+  if (const auto* creation = std::get_if<CreateSnapshots>(&command)) {
+    for (const NamedSnapshot& snapshot : creation->snapshots) names.push_back(snapshot.name);
+  }
+  return names;
+}
+
 // The leader would close the connection if a name exceeded the size limit of a frame.
 absl::Status validate_names(const CatalogCommand& command) {
   absl::Status status;
@@ -66,7 +77,8 @@ absl::Status validate_names(const CatalogCommand& command) {
 }  // namespace
 
 CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-                         ResultCallback on_complete, std::vector<PoolId> pools)
+                         ResultCallback on_complete, std::vector<PoolId> pools,
+                         std::vector<std::string> names)
     : Call([this](Status status) {
         on_result_(status.ok() ? Result<CatalogReply>(std::move(reply_))
                                : Result<CatalogReply>(std::move(status)));
@@ -75,8 +87,10 @@ CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, Cat
       groups_(groups),
       request_{.command = std::move(command)},
       on_result_(std::move(on_complete)),
-      pools_(list_table_pools(request_.command)) {
+      pools_(list_table_pools(request_.command)),
+      names_(list_published_names(request_.command)) {
   pools_.insert(pools_.end(), pools.begin(), pools.end());
+  names_.insert(names_.end(), names.begin(), names.end());
 }
 
 void CatalogCall::start() {
@@ -169,7 +183,7 @@ void CatalogCall::send_request() {
     request.is_retry = doubt_count_++ != 0;
   } else if (phase_ == Phase::kAwaiting) {
     request.command =
-        AwaitChange{reply_.catalog.get_version(), list_awaited_tables(request_.command), pools_};
+        AwaitChange{reply_.catalog.get_version(), list_awaited_tables(request_.command), pools_, names_};
   }
   groups_[group_]->get_leader().send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
     Call* const call = calls.find_call(id);

@@ -11,9 +11,10 @@ class CatalogCall final : public Call {
   // After a change that takes several steps, the reply has the catalog from after the last.
   using ResultCallback = absl::AnyInvocable<void(Result<CatalogReply>)>;
 
-  // The call also waits for `pools`.
+  // The call also waits for `pools` and `names`, as AwaitChange does.
   CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-              ResultCallback on_complete, std::vector<PoolId> pools = {});
+              ResultCallback on_complete, std::vector<PoolId> pools = {},
+              std::vector<std::string> names = {});
 
   void on_group_change() override;
 
@@ -50,6 +51,7 @@ class CatalogCall final : public Call {
   CatalogReply reply_;
   Phase phase_ = Phase::kSubmitting;
   std::vector<PoolId> pools_;         // That the change affects, starting with that of its operation.
+  std::vector<std::string> names_;    // That the change publishes.
   std::vector<PoolId> listed_pools_;  // That have answered a list from their cached catalogs.
   GroupId group_ = 0;
   uint64_t rotation_ = 0;           // Selects the group for a request that any can take.

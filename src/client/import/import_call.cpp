@@ -51,9 +51,12 @@ void ImportCall::submit_command(CatalogCommand command) {
     if (call == nullptr) return;
     call->phase_ == Phase::kCreating ? call->handle_creation(reply) : call->handle_publication(reply);
   };
-  context_.calls.start_call(
-      std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete, pools_),
-      context_.runtime.get_time() + context_.options.timeout);
+  // An abandonment can find the table published too.
+  std::vector<std::string> names;
+  if (phase_ >= Phase::kSealing) names = {spec_.name};
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete,
+                                                          pools_, std::move(names)),
+                            context_.runtime.get_time() + context_.options.timeout);
 }
 
 void ImportCall::handle_creation(const Result<CatalogReply>& reply) {

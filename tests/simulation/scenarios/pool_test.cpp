@@ -1,4 +1,6 @@
 // Clusters with a coded pool of two groups and a replicated pool.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "simulation/scenarios/catalog_scenario.h"
@@ -26,7 +28,8 @@ class Pools : public CatalogScenario {
       is_imported ? node.start_import(name, options, std::move(on_complete), {}, pool_name)
                   : node.start_creation(name, options, kCallTimeout, std::move(on_complete), pool_name);
     };
-    return cluster_->run_call<Result<TableSpec>>(start_call, 2 * kCallTimeout);
+    // An import's seal and abandonment each have the client's default timeout.
+    return cluster_->run_call<Result<TableSpec>>(start_call, kCallTimeout + 2 * ClientOptions{}.timeout);
   }
 
   void cut_pool_power(PoolId pool) {
@@ -107,6 +110,52 @@ TEST_F(Pools, ARenameWaitsForThePoolOfTheTableThatItReplaces) {
   const TableSpec successor = *create_in_pool("model.new", 0);
   disconnect_from_etcd(kReplicaGroup);
   EXPECT_EQ(run_command(RenameTable{successor, "model", true}).get_status().code, ErrorCode::kOutcomeUnknown);
+}
+
+// The replicated pool keeps serving the first table of the name, since it learns of none of the changes.
+class NameOfAnotherPool : public Pools {
+ protected:
+  void SetUp() override {
+    start_pools();
+    ASSERT_TRUE(create_in_pool("model", 1).ok());
+    disconnect_from_etcd(kReplicaGroup);
+  }
+
+  ErrorCode publish_table(const std::string& staging_name) {
+    return run_command(RenameTable{*create_in_pool(staging_name, 0), "model", true}).get_status().code;
+  }
+};
+
+TEST_F(NameOfAnotherPool, IsNotReplacedByARepetitionUntilThatPoolHasReleasedIt) {
+  ASSERT_EQ(publish_table("model.1"), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(publish_table("model.2"), ErrorCode::kOutcomeUnknown);
+  cluster_->world.links.heal_partitions();
+  EXPECT_EQ(publish_table("model.3"), ErrorCode::kOk);
+  cut_pool_power(1);
+  EXPECT_EQ(publish_table("model.4"), ErrorCode::kOk);
+}
+
+TEST_F(NameOfAnotherPool, IsNotReplacedAfterManyOtherChanges) {
+  ASSERT_EQ(publish_table("model.1"), ErrorCode::kOutcomeUnknown);
+  for (size_t count = 0; count < kMaxRecentChangeCount; count += 2)
+    ASSERT_TRUE(run_command(DropTable{*create_in_pool("other", 0)}).ok());
+  // A known issue: the catalog has forgotten the first replacement.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_table("model.2"), ErrorCode::kOutcomeUnknown), "");
+}
+
+TEST_F(NameOfAnotherPool, IsNotTakenByACreationAfterAnUnfinishedReplacement) {
+  ASSERT_EQ(publish_table("model.1"), ErrorCode::kOutcomeUnknown);
+  ASSERT_TRUE(run_command(DropTable{cluster_->get_catalog().tables.back()}).ok());
+  EXPECT_EQ(create_in_pool("model", 0).get_status().code, ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(NameOfAnotherPool, IsNotTakenByAnImportOrSnapshotAfterAnUnfinishedReplacement) {
+  ASSERT_EQ(publish_table("model.1"), ErrorCode::kOutcomeUnknown);
+  ASSERT_TRUE(run_command(DropTable{cluster_->get_catalog().tables.back()}).ok());
+  EXPECT_EQ(run_command(CreateSnapshots{{{table_->spec, "model"}}}).get_status().code,
+            ErrorCode::kOutcomeUnknown);
+  ASSERT_TRUE(run_command(DropTable{cluster_->get_catalog().tables.back()}).ok());
+  EXPECT_EQ(create_in_pool("model", 0, /*is_imported=*/true).get_status().code, ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(Pools, LeadersLendRoundsOnlyWithinTheirPool) {
