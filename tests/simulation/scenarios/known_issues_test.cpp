@@ -94,5 +94,20 @@ TEST_F(KnownIssue, RepeatedlyPausedLeadersAreReplacedWithinASecond) {
   expect_failure(outage < 1s);
 }
 
+// As under a CPU quota, no pause reaches the standby's takeover timeout.
+TEST_F(KnownIssue, ALeaderWithFrequentShortPausesIsReplaced) {
+  start_cluster({});
+  CoordinatorNode* const leader = cluster_->find_leader(0);
+  for (int count = 0; count < 100 && cluster_->find_leader(0) == leader; ++count) {
+    leader->pause();
+    const auto read = start_read({kRow});
+    run_for(80ms);
+    leader->resume();
+    run_for(20ms);
+    ASSERT_EQ(wait_for_call(read), ErrorCode::kOk);
+  }
+  expect_failure(cluster_->find_leader(0) != leader);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
