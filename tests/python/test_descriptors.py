@@ -51,6 +51,7 @@ def test_nodes_keep_descriptors_for_their_files_and_peers(tmp_path):
 def test_a_node_refuses_to_start_without_room_for_its_peers(tmp_path):
     error = Cluster(tmp_path).get_error("up", "--servers", 3, preexec_fn=limit_descriptors(200))
     assert "(ulimit -Hn) is 200" in error
+    assert "at least 16 clients" in error
 
 
 @pytest.mark.parametrize("has_hard_limit", [False, True])

@@ -34,8 +34,8 @@ absl::StatusOr<DescriptorBudget> divide_descriptor_limit(const ClusterConfig& co
   if (descriptor_limit < reserved_count + kMinClientConnectionCount) {
     return make_failed_precondition(
         "the hard limit on open file descriptors (ulimit -Hn) is {}, but this node needs {} for its files "
-        "and peers, and one for each client",
-        descriptor_limit, reserved_count);
+        "and peers, and one for each of at least {} clients",
+        descriptor_limit, reserved_count, kMinClientConnectionCount);
   }
   budget.client_connection_count =
       std::min(descriptor_limit - reserved_count, TcpOptions().max_client_connections);
