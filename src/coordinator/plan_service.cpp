@@ -31,7 +31,7 @@ void PlanService::check_tables(PlanTask& task, absl::FunctionRef<ReplyCode(const
     if (task.code != ReplyCode::kOk && task.code != ReplyCode::kRetry) return;
     if (const ReplyCode code = check(table); code != ReplyCode::kOk) {
       task.code = code;
-      task.refused_table = table.id;
+      task.refused_table_index = static_cast<uint16_t>(&table - task.request.tables.data());
     }
   }
 }
@@ -180,7 +180,8 @@ void PlanService::fill_context(Round round, PlanReply& reply) const {
 EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& reply) {
   const PlanRequest& request = task.request;
   if (task.code != ReplyCode::kOk)
-    return {.request_id = request.request_id, .code = task.code, .unknown_table = task.refused_table};
+    return {
+        .request_id = request.request_id, .code = task.code, .unknown_table_index = task.refused_table_index};
   PlanJob& job = task.job;
   const bool is_busy = job.retry_after_rounds != 0;
   reply.retry_after_rounds = job.retry_after_rounds;

@@ -15,7 +15,7 @@ struct PlanTask {
 
   PlanRequest request;
   ReplyCode code = ReplyCode::kOk;  // Any other is a refusal.
-  TableId refused_table = 0;
+  uint16_t refused_table_index = 0;
   std::vector<ChangedItem> changed_items;
   PlanJob job;
 };

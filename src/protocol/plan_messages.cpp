@@ -44,7 +44,7 @@ bool decode_plan_context(const PlanBatch& batch, PlanReply& plan) {
 bool decode_plan(const EncodedPlan& encoded, PlanReply& plan) {
   plan.request_id = encoded.request_id;
   plan.code = encoded.code;
-  plan.unknown_table = encoded.unknown_table;
+  plan.unknown_table_index = encoded.unknown_table_index;
   plan.is_unconfirmed = encoded.is_unconfirmed;
   Bytes input = encoded.body;
   plan.generations = {};

@@ -41,8 +41,8 @@ struct EncodedPlan {
   bool is_unconfirmed = false;
   uint64_t request_cursor = kNoCursor;  // The position of the request's cache in the batch's change log.
   Bytes body;                           // A PlanReply.
-  TableId unknown_table = 0;
-  BATCHSTORE_FIELDS(request_id, code, is_unconfirmed, request_cursor, body, unknown_table)
+  uint16_t unknown_table_index = 0;
+  BATCHSTORE_FIELDS(request_id, code, is_unconfirmed, request_cursor, body, unknown_table_index)
 };
 
 // The fields take effect in order.

@@ -139,7 +139,7 @@ struct PlanReply {
   // kOk, kBusy, kRetry, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
   // are valid with kOk and kBusy, and the rest with kOk.
   ReplyCode code = ReplyCode::kOk;
-  TableId unknown_table = 0;  // With kUnknownTable.
+  uint16_t unknown_table_index = 0;  // With kUnknownTable. Into PlanRequest::tables.
   uint32_t retry_after_rounds = 0;
   // The term has not been confirmed since the request arrived, so no row or cache hit may be delivered yet.
   // With kOk, a watermark confirms the plan later, or it is reported as lost.

@@ -29,12 +29,6 @@ uint32_t count_rounds(Duration duration, Duration round_duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration / round_duration, 0, UINT32_MAX));
 }
 
-const TableContext& find_table(const ReadOptions& options, TableId id) {
-  const auto has_id = [&](const ReadTable& table) { return table.context->spec.id == id; };
-  const auto* const table = std::ranges::find_if(options.tables, has_id);
-  return *(table != options.tables.end() ? *table : options.tables[0]).context;
-}
-
 ReadFailure get_read_failure(ReplyCode code) {
   if (code == ReplyCode::kBusy) return ReadFailure::kBusy;
   return code == ReplyCode::kRetry ? ReadFailure::kGrantRefused : ReadFailure::kSymbolMissing;
@@ -169,12 +163,14 @@ void GroupReader::fill_tables(ReadBatch& batch, PlanRequest& request) {
   constexpr uint16_t kUnlisted = UINT16_MAX;
   const std::span<const ReadTable> tables = batch.get_options().tables;
   request.tables.clear();
+  batch.plan.tables.clear();
   plan_table_indexes_.assign(tables.size(), kUnlisted);
   const auto list_table = [&](uint16_t call_index) {
     uint16_t& index = plan_table_indexes_[call_index];
     if (index != kUnlisted) return index;
     const ReadTable& table = tables[call_index];
     request.tables.push_back({table.context->spec.id, table.context->spec.creation_id, table.extent_check});
+    batch.plan.tables.push_back(table.context.get());
     return index = static_cast<uint16_t>(request.tables.size() - 1);
   };
   for (PlanItem& item : request.items) item.table_index = list_table(item.table_index);
@@ -257,7 +253,8 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       if (part.progress.has_grants && !batch.plan.is_continuation) batch.set_timer(Duration{});
       break;
     case ReplyCode::kUnknownTable:
-      part.sink->complete_part(make_table_dropped_status(find_table(*part.options, plan.unknown_table)));
+      if (plan.unknown_table_index >= batch.plan.tables.size()) return false;
+      part.sink->complete_part(make_table_dropped_status(*batch.plan.tables[plan.unknown_table_index]));
       break;
     case ReplyCode::kInvalidArgument:
       part.sink->complete_part(

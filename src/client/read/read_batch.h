@@ -39,6 +39,7 @@ struct BatchPlan {
   Round round = 0;
   PositionSet readable;
   std::vector<Pin> pins;
+  absl::InlinedVector<const TableContext*, 1> tables;  // Those of the request, in its order.
   Duration request_time{};
   bool is_continuation = false;  // The request had LookupProgress::has_grants.
   Duration arrival_time{};
