@@ -55,4 +55,9 @@ A plan request lists its tables, and each item has an index into that list. The 
 A read request marks where its items change table, so a lookup of one table sends 4 more bytes per server.
 
 The review wanted a dropped table not to fail the other tables' plans. I refuse the whole request and name the table: `get_many` has one status, so the other rows would be discarded anyway.
-The scratch memory of a hedge is sized for the widest table of the call, which wastes some when the widths differ much.
+The reply names it by its index in the request. An id named the wrong table if a cluster had reused it after a restore from a backup.
+
+Windows and plans count rows, and a call's limits follow from its widest table. At first all tables of a pool shared a call. One 64 KiB row, or even an empty id list of such a table, then cut
+the plans of 20,000 rows of 4 bytes from 1,792 rows to 56: 364 plans instead of 12, and 52 ms instead of 11 (7 servers, no budget, 3 shared cores, -O1, medians of 5 calls in one run).
+Now a call has only tables whose rows have up to 2 KiB, or round up to the same power of two, and in a later run the same lookup took 8.7 ms, with or without the wide row.
+That also bounds the waste in a hedge's scratch memory. It costs a mixed lookup up to 6 plans per group instead of 1. Counting bytes would avoid that, but every window, batch and plan limit would have to change; I did not build it.

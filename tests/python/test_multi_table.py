@@ -9,6 +9,7 @@ import batchstore
 import numpy as np
 import pytest
 from batchstore import Add, Gradient, OptimizerStep, Put
+from support.local_cluster import TOLERANT_TIMING, Cluster, wait_until
 
 ONES = np.ones((1, 4), np.float32)
 
@@ -46,6 +47,31 @@ def test_a_lookup_of_many_tables_returns_the_rows_of_each(client, create_table):
         )
         for index, ids, rows in zip(indexes, id_lists, results, strict=True):
             np.testing.assert_array_equal(rows, contents[index][ids])
+
+
+def test_wide_rows_do_not_shorten_the_plans_of_narrow_rows():
+    arguments = (*TOLERANT_TIMING, "--gateways", "1")
+    with (
+        batchstore.LocalCluster(7, read_budget=0, arguments=arguments) as cluster,
+        cluster.connect(cache_bytes=0, timeout=120) as client,
+    ):
+
+        def get_request_count():
+            return Cluster(cluster.directory).get_node("gateway-0")["plan_requests"]
+
+        def count_plans(lookups):
+            initial_count = get_request_count()
+            client.get_many(lookups)
+            return get_request_count() - initial_count
+
+        narrow, wide = client.create_table("narrow", 20_000, 1), client.create_table("wide", 10, 16_384)
+        ids = np.arange(20_000)
+        wait_until(lambda: count_plans([(narrow, [1])]), "the client uses the gateway")
+        narrow_count = count_plans([(narrow, ids)])
+        assert 0 < count_plans([(narrow, ids), (wide, [1])]) < 2 * narrow_count
+        assert 0 < count_plans([(wide, []), (narrow, ids)]) < 2 * narrow_count
+        medium = client.create_table("medium", 10, 256)
+        assert 0 < count_plans([(table, [row]) for table in (narrow, medium) for row in range(10)]) < 10
 
 
 def test_a_lookup_of_several_tables_names_the_dropped_one(client, create_table):

@@ -9,6 +9,7 @@
 #include "client/api/cancellation_scope.h"
 #include "client/api/deadline_scope.h"
 #include "client/phases/phase_names.h"
+#include "client/read/flow_controller.h"
 #include "client/row_ids.h"
 #include "io/background_thread.h"
 #include "io/backoff.h"
@@ -32,6 +33,11 @@ bool has_outdated_binding(const CallParts& parts) {
   return std::ranges::any_of(parts, [](const CallPart& part) {
     return part.binding && requires_larger_table(*part.binding->get_spec(), {&part.max_id, 1});
   });
+}
+
+// The tables of a lookup that have equal keys share a call.
+std::pair<PoolId, size_t> get_lookup_key(const TableSpec& table) {
+  return {table.pool, FlowController::get_width_class(get_row_bytes(table.options))};
 }
 
 }  // namespace
@@ -218,11 +224,11 @@ void ClientThread::start_lookups(const OperationPointer& operation) {
   absl::InlinedVector<TableRows, 1> lookups;
   for (std::span<CallPart*> remaining = remaining_parts; !remaining.empty();
        remaining = remaining.subspan(lookups.size())) {
-    const PoolId pool = remaining[0]->spec->pool;
-    const auto is_in_pool = [&](const CallPart* part) { return part->spec->pool == pool; };
-    const size_t pool_count = remaining.size() - std::ranges::partition(remaining, is_in_pool).size();
+    const auto key = get_lookup_key(*remaining[0]->spec);
+    const auto has_key = [&](const CallPart* part) { return get_lookup_key(*part->spec) == key; };
+    const size_t match_count = remaining.size() - std::ranges::partition(remaining, has_key).size();
     lookups.clear();
-    for (const CallPart* part : remaining.first(std::min(pool_count, kMaxLookupTables)))
+    for (const CallPart* part : remaining.first(std::min(match_count, kMaxLookupTables)))
       lookups.push_back({part->spec.get(), part->ids, part->rows, part->versions});
     remaining[0]->call =
         engine_->core->get_rows(lookups, options, operation->deadline, make_call_callback(operation));

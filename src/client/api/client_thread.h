@@ -24,8 +24,7 @@ using CallStarter = absl::AnyInvocable<CallId(ClientCore& core, const CallPart& 
 // One call of the core, or one table of a lookup. `table` and `ids` name the rows on which it must follow the
 // queued writes.
 struct CallPart {
-  CallStarter
-      start_call;  // Null for a lookup, whose tables of one pool share a call. It may be started again.
+  CallStarter start_call;  // Null for a lookup, whose tables share calls. It may be started again.
   TableId table = 0;
   std::span<const int64_t> ids;
   std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.

@@ -37,6 +37,10 @@ FlowController::FlowController(Runtime& runtime, const ClusterConfig& config)
         for (SizeClass& size_class : size_classes_) advance_class(size_class);
       })) {}
 
+size_t FlowController::get_width_class(size_t row_bytes) {
+  return std::bit_width((row_bytes - 1) / kMinRowCost);
+}
+
 size_t FlowController::get_max_rows(const ReadOptions& options) {
   const size_t server_count = std::max(options.count_positions(), 4U);
   return std::min(kWindowBytesPerServer * server_count, kMaxWindowBytes) /

@@ -41,6 +41,9 @@ class FlowController {
   // Call when rows have stopped counting, or a group may have a route again.
   void schedule_steps();
 
+  // A call's window and plans are sized for its widest rows. That limits the other tables of the same width
+  // class by less than a factor of 2.
+  static size_t get_width_class(size_t row_bytes);
   // Returns the most rows of one plan request.
   size_t get_plan_rows(const ReadOptions& options, Lane lane) const;
   // Returns a part that keeps `call` from its next step, or null.
