@@ -230,6 +230,24 @@ TEST_P(RandomOldStores, ServeNoOutdatedRow) {
   expect_all_rows();
 }
 
+TEST_P(RandomOldStores, DoNotResultFromPowerLossesDuringWrites) {
+  cluster_->world.metadata.is_available = true;
+  for (int round = 0; round < 4; ++round) {
+    for (int64_t id = 0; id < 20; ++id) {
+      start_write(WriteKind::kAdd, {id}, id % 2);
+      run_for(cluster_->world.events.get_random().draw_log_duration(1us, 2ms));
+    }
+    // The coordinators' files keep their latest stamps, which is the strictest case.
+    std::ranges::for_each(cluster_->servers, &Node::lose_power);
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    start_nodes();
+    expect_all_rows();
+    ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  }
+  EXPECT_EQ(get_probe_count("server.old_store_refused_fence"), 0);
+  for (const ServerNode& server : cluster_->servers) EXPECT_TRUE(server.get_old_stores().empty());
+}
+
 // That leader changes the stores of the holders that the lost writes have skipped.
 TEST_P(RandomOldStores, AreAdoptedWholeOrRefusedUnderALeaderThatHasKeptRunning) {
   const std::vector<DiskSnapshot> copies = disks_;
