@@ -45,8 +45,9 @@ std::vector<MissingSymbol> Repairer::list_missing_symbols() const {
 }
 
 void Repairer::start_batches() {
-  if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
+  if (!context_.session.is_following()) return;
   for (size_t idle_count = 0; idle_count < repairs_.get_table_count() && batches_.size() < kMaxBatchCount;) {
+    if (context_.get_time() < resume_time_) return;  // A batch that needs no decode can fail inline.
     // Each heartbeat calls start_batches.
     if (replica_.is_write_buffer_full()) return;
     // The deltas that wait for a prioritized repair may be the cause of the pause.
@@ -110,10 +111,12 @@ void Repairer::start_decode(BatchIterator batch) {
         batch->remaining.erase(stripe);
     } else if (context_.get_own_slots(*table, stripe).empty()) {  // Requested for an earlier position.
       batch->remaining.erase(stripe);
+    } else {
+      batch->decoded_stripes.push_back(stripe);
     }
   }
-  if (batch->remaining.empty()) return finish_batch(batch);
-  batch->decoded_stripes.assign(batch->remaining.begin(), batch->remaining.end());
+  if (batch->decoded_stripes.empty()) return finish_batch(batch);
+  std::ranges::sort(batch->decoded_stripes);
   const auto needs_decode = [&](StripeId stripe) { return repairs_.needs_decode({batch->table, stripe}); };
   if (prefers_own_disk_ && std::ranges::none_of(batch->remaining, needs_decode))
     return finish_from_own_disk(batch);

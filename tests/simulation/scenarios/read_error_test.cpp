@@ -160,5 +160,37 @@ TEST_F(ReadError, PermanentlyUnreadableSlotsAndIndexPagesAreRepaired) {
   EXPECT_THAT(read_values(snapshot), testing::Each(1));
 }
 
+// The repair begins with a stripe beyond the snapshot's end, which no peer can decode.
+TEST_F(ReadError, AnUnreadableIndexPageOfASnapshotIsRepairedAfterItsTableHasGrown) {
+  constexpr int64_t kSnapshotRowCount = 42;
+  start_cluster({.limits = {.symbol_cache_bytes = 0}});
+  create_source({.row_count = 9, .dimension = 16});
+  ASSERT_TRUE(run_command(ResizeTable{source_, kSnapshotRowCount}).ok());  // Its new stripes share a page.
+  refresh_source();
+  ids_ = make_id_range(0, kSnapshotRowCount);
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec snapshot = create_snapshot("checkpoint");
+  ASSERT_TRUE(run_command(ResizeTable{source_, 2 * kSnapshotRowCount}).ok());
+  refresh_source();
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  fold_and_restart();
+  run_for(5s);  // Each table's first scrub follows the restart.
+  ServerNode& server = cluster_->servers[0];
+  for (const std::string& name : server.get_disk().list_files("symbols-"))
+    server.get_disk().make_block_unreadable(name, 0);
+  const LayoutParameters& parameters = cluster_->layout->get_parameters();
+  std::vector<int64_t> later_ids = make_id_range(0, source_.options.row_count);
+  std::erase_if(later_ids, [&](int64_t id) {
+    return Placement(source_, parameters).locate_row(id).stripe <
+           Placement(snapshot, parameters).get_stripe_count();
+  });
+  ASSERT_EQ(put_value(later_ids, 2), ErrorCode::kOk);
+  run_for(40s);
+  EXPECT_GT(get_probe_count("server.snapshot_stripe_zeroed"), 0);
+  EXPECT_EQ(server.get_status().pending_repairs, 0);
+  for (const ServerId id : {1, 2, 3}) cluster_->servers[id].crash();
+  EXPECT_THAT(read_values(snapshot), testing::Each(1));
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
