@@ -29,7 +29,7 @@ The lease remains a condition of confirmation, because a successor of 0.5.0 stil
 
 - A probe of the default code has 64 messages instead of 3. Probes to more than 16 servers are therefore 50 µs per server apart, so a lookup can
   wait up to 3.2 ms for the next one, and one client that makes one lookup at a time completes at most about 310 per second.
-- In the scale model, all fixes together add about 2 ms to the median lookup and 5% to the CPU time ([figures](../docs/performance.md#since-050)). This one was not timed alone.
+- In the scale model, all fixes together add about 2 ms to the median lookup and 5% to the CPU time. This one was not timed alone.
 - If 64 witnesses and the leader are down, the group serves nothing. It used to serve the rows that could still be decoded.
 - An idle group would have sent every heartbeat to 127 servers. It sends them to the first five responsive ones instead.
 

@@ -1,6 +1,7 @@
 #include "server/read/round_gate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
@@ -83,6 +84,13 @@ TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbe
   EXPECT_EQ(read_symbol(kStart + 1, 2), Admission::kInvalidGrant);
   EXPECT_EQ(read_symbol(kStart - 1), Admission::kInvalidGrant);
   EXPECT_EQ(read_symbol(~Round{0}), Admission::kInvalidGrant);
+}
+
+TEST_F(RoundGateTest, RefusesAnEarlyReadOfThePreviousProcess) {
+  start_gate(16);
+  EXPECT_EQ(read_symbol(kStart + 30), Admission::kPassed);
+  start_gate(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_symbol(kStart + 30), Admission::kInvalidGrant), "kInvalidGrant");
 }
 
 TEST_F(RoundGateTest, EarlyReadsTakeTheBurstAndThenShareWakeUps) {
