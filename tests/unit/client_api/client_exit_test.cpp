@@ -17,6 +17,7 @@
 namespace {
 std::function<void()> static_initializer;
 std::function<void()>* last_destructor = nullptr;
+bool is_leak_check_disabled = false;
 
 // The priority makes it run after the library's destructor function.
 [[gnu::destructor(101)]] void run_last_destructor() {
@@ -26,6 +27,12 @@ std::function<void()>* last_destructor = nullptr;
 
 // Called by INITIALIZER_MODULE.
 extern "C" void run_static_initializer() { static_initializer(); }
+
+// A forked child lacks the other threads, so LeakSanitizer would report the memory that only they refer to.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] int __lsan_is_turned_off() {
+  return is_leak_check_disabled ? 1 : 0;
+}
 
 namespace batchstore {
 namespace {
@@ -466,6 +473,9 @@ TEST_F(ClientExit, AnExitHandlerCanWriteAfterTheApplicationHasUsedOpenSsl) {
 }
 
 TEST_F(ClientExit, AChildThatReturnsFromItsForkingCallbackExitsWithoutFurtherCallbacks) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer crashes in the exit handlers that run after the last thread has ended";
+#endif
   const auto run_program = [] {
     alarm(100);
     const Table table = *connect_client().create_table("forking_callback", {2, 1});
@@ -473,7 +483,9 @@ TEST_F(ClientExit, AChildThatReturnsFromItsForkingCallbackExitsWithoutFurtherCal
     std::promise<pid_t> child;
     const auto fork_process = [&](const Status&) {
       later_call_end.wait();
-      if (const pid_t process_id = fork(); process_id != 0) child.set_value(process_id);
+      const pid_t process_id = fork();
+      is_leak_check_disabled = process_id == 0;
+      if (process_id != 0) child.set_value(process_id);
     };
     const auto exit_in_child = [parent = getpid()](const Status&) {
       if (getpid() != parent) std::_Exit(4);
