@@ -40,3 +40,13 @@ CPU time is in µs per row for servers + coordinators, gateways and witnesses + 
 | `get_many` on 1,000 tables | 4.7 to 5.5 times one table | 2 times | | | 6 to 7.5 µs of client CPU time per table, not yet split between Python and C++ |
 
 The CPU times are medians of three runs. Small lookups gained nothing in CPU time, because a server gets about one row of each.
+
+## Questions for separate machines
+
+One machine runs out of CPU time at a third of the reference load, so it cannot answer these:
+
+1. Do 480 servers still serve 1.5 M rows/s and 2,000 updates/s with runs, lanes and witnesses, which have never run on separate machines? Which phase takes a lookup's time, beside the network's floor?
+2. How many packets does a leader send, at the full load and at a tenth? The target at light load is under 9,000 per second.
+3. What saturates first with more load, more updates, more clients, and lookups of 4,096 ids at a budget of 100,000?
+
+The smallest cluster is that of [the earlier run](where-the-time-goes.md#questions-for-separate-machines): its server VMs were only a quarter idle, and their tunnels half full.
