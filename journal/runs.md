@@ -49,13 +49,16 @@ clients' windows, the windows split the plans, and the shorter runs kept the del
 - **Deferring a bulk datagram whose first round is 8 or 16 ms away.** 425 to 470 thousand rows/s against 463 to 485, on 105 servers and 5 cores. Not kept.
 - **No deferral at all with a budget of 5,000.** 478 to 517 against 500 to 504. No difference, so bulk reads keep the rule of a cluster without a budget.
 
-## Open: a round can be used twice across a restart
+## A round could be used twice across a restart
 
 One of 20,000 seeds failed at 2fe76ac7: in 910018548, a server served a round 18 ms early, restarted in 4 ms, and used that round again. A new process marks only past rounds as used,
 which was enough while reads waited for their round. The first use was the final audit's, whose grants the leader does not know, but a client's repeated datagram can do the same.
 
-The server cannot know how far ahead its predecessor went. Refusing a whole horizon after each start would stall every new cluster. The leader's heartbeat should carry the end of the server's grants,
-and the first heartbeat of a term should mark all rounds before it. `lanes.pml` needs a restart for that, and the final audit must then wait until its rounds have passed.
+The server cannot know how far ahead its predecessor went. Refusing a whole horizon after each start would stall every new cluster. So each heartbeat and probe carries the end of the
+term's grants, and the first one marks all rounds before it. `lanes.pml` had missed the bug because it discarded a restarted server's requests.
+
+That end is one number for the group, not one per server: spares have no calendar without hot copies, and a member can return at another position. The cost is that a restarted server
+refuses reads for as long as the group's longest backlog. Withheld rounds don't count, since they reach 100 ms ahead whenever any member lags.
 
 ## Several tables in one plan
 

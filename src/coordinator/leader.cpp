@@ -326,7 +326,8 @@ LeaderStamp Leader::make_leader_stamp() const {
   const bool has_mtu_fault = health_ == LeaderHealth::kHealthy && mtu_monitor_.loses_large_packets();
   return {
       group_.view.term, has_mtu_fault ? LeaderHealth::kBlocked : health_, context_.get_time(),
-      compute_timeout_margin(own_pauses_.get_peak(), timing.get_takeover_timeout(), timing.eviction_timeout)};
+      compute_timeout_margin(own_pauses_.get_peak(), timing.get_takeover_timeout(), timing.eviction_timeout),
+      plans_.get_grant_end()};
 }
 
 void Leader::send_heartbeats(const PositionSet& positions) {

@@ -42,6 +42,7 @@ class PlanService {
   // Call once per heartbeat interval.
   void observe_group();
   std::vector<uint32_t> list_backlogs() const;
+  Round get_grant_end() const { return scheduler_.get_grant_end(); }
 
   // Null if hot copies are off, or there is no read budget.
   CopyService* get_copy_service() { return copies_.get(); }

@@ -24,7 +24,8 @@ struct LeaderStamp {
   LeaderHealth health = LeaderHealth::kIsolated;
   Duration send_time{};        // On the sender's clock.
   Duration takeover_margin{};  // Load has recently paused the leader, so standbys must wait this much longer.
-  BATCHSTORE_FIELDS(term, health, send_time, takeover_margin)
+  Round grant_end = 0;         // The term has granted no read this round or a later one.
+  BATCHSTORE_FIELDS(term, health, send_time, takeover_margin, grant_end)
 };
 
 // Standbys ask whether the group has a leader. Leaders ask whether a server without a session is alive,

@@ -1,6 +1,7 @@
 // Records which rounds of each server of a group are taken, over a window around the current round.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <span>
 #include <vector>
@@ -45,8 +46,13 @@ class Calendar {
     const Round round = round_ + offset;
     get_word(position, round) |= get_bit(round);
     extend_backlog(position, round + 1, lane);
+    record_grant(round);
     return offset;
   }
+  // A read may use `round`, which take_first_rounds has returned.
+  void record_grant(Round round) { grant_end_ = std::max<Round>(grant_end_, round + 1); }
+  // No read has been granted this round or a later one, at any position.
+  Round get_grant_end() const { return grant_end_; }
   // Reverts the taking of one round in `lane`. Every later round that has been taken since must follow.
   void release_round(Position position, uint32_t offset, Lane lane);
 
@@ -90,6 +96,7 @@ class Calendar {
   uint64_t past_row_count_;
   uint64_t row_mask_;
   Round round_ = 0;
+  Round grant_end_ = 0;
   std::vector<uint32_t> backlogs_;
   std::vector<uint32_t> small_waits_;
   // One bit per (round, position): a ring of rows, each with one 64-round word per position.

@@ -107,6 +107,7 @@ void CopyPlanner::take_round(Calendar& calendar, Lane lane, const CopyRead& read
   const std::optional<Position> position = find_position(read.location);
   if (!position) return loans_.take_round(get_auxiliary_server(read.location), round);
   calendar.take_first_rounds(*position, {round, 1}, 1, lane);
+  calendar.record_grant(round);
 }
 
 void CopyPlanner::release_round(Calendar& calendar, Lane lane, const CopyRead& read) {

@@ -83,6 +83,7 @@ std::vector<uint32_t> RoundScheduler::lend_rounds(Position position, Round round
     const std::optional<Round> lent =
         take_spread_round(position, get_round() + 1 + (i * interval + phase) / count, last);
     if (!lent) break;
+    calendar_.record_grant(*lent);
     offsets.push_back(static_cast<uint32_t>(*lent - round));
   }
   return offsets;

@@ -68,6 +68,7 @@ class RoundScheduler {
   uint32_t get_backlog(Position position, Round round) const;
   uint32_t count_rounds(uint32_t quantum_count) const { return calendar_.count_rounds(quantum_count); }
   Round get_round() const { return calendar_.get_round(); }
+  Round get_grant_end() const { return calendar_.get_grant_end(); }
 
  private:
   struct WithheldRounds {

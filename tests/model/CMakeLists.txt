@@ -123,7 +123,7 @@ add_model_instance(pool_names name_across_pools RULES AWAIT_OWN_POOL AWAIT_RELEA
 add_model_instance(addresses replaced_host RULES CLAIM_REVISION IGNORE_REPLACED)
 add_model_instance(lanes two_lanes MACROS RESTARTS=1
   RULES SHARED_SEQUENCE IDLE_IF_FREE RELEASE_OWN_ROUND CLAIM_ROUND SHARED_BUCKET CAP_BUCKET START_EMPTY SMALL_FIRST
-        BULK_SHARE REPAY_OVERTAKERS)
+        BULK_SHARE REPAY_OVERTAKERS SKIP_OLD_GRANTS)
 
 add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
 add_model_instance(replication old_disk_of_primary LARGE

@@ -2,8 +2,8 @@
  *
  * The leader grants both lanes their rounds from one sequence, hands out idle past rounds for maintenance, and
  * releases the round of a job that it refuses. A request can be delayed, lost or duplicated. The server can
- * pause for any time. With RESTARTS, it can also restart within the term; a request belongs to a connection,
- * so only those that are sent afterwards reach the new process.
+ * pause for any time. With RESTARTS, it can also restart within the term, and the new process can receive any
+ * request again.
  *
  * A round is named by its index in a window that moves with the clock, so the search covers any length of time.
  * Index PAST_COUNT is the current round. */
@@ -20,6 +20,7 @@
 #define SMALL_FIRST 8        /* The small lane goes first, whatever the rounds. */
 #define BULK_SHARE 9         /* The bulk lane goes first once SMALL_PER_BULK reads have overtaken it. */
 #define REPAY_OVERTAKERS 10  /* Each bulk read cancels SMALL_PER_BULK of those. */
+#define SKIP_OLD_GRANTS 11   /* A new process refuses every round up to the last one that the leader has granted. */
 
 #ifndef RESTARTS
 #define RESTARTS 0
@@ -44,6 +45,7 @@ byte late_counts[2];   /* By lane: queued reads whose rounds have left the windo
 byte token_count;
 byte overtaker_count;
 byte restart_count;
+bool has_heartbeat = true;
 
 byte excess_count;      /* The most by which the symbols of any period up to now exceed its rounds. */
 byte waited_counts[2];  /* By lane: the tokens that the other lane has taken since this one's last, while it waited. */
@@ -76,7 +78,7 @@ inline grant_round(lane) {
 
 inline receive_request(lane, index) {
   d_step {
-    CONTAINS(sent_rounds[lane], index) && REQUIRE(CLAIM_ROUND, !CONTAINS(claimed_rounds, index)) ->
+    has_heartbeat && CONTAINS(sent_rounds[lane], index) && REQUIRE(CLAIM_ROUND, !CONTAINS(claimed_rounds, index)) ->
     INSERT(claimed_rounds, index);
     INSERT(queued_rounds[lane], index)
   }
@@ -112,7 +114,6 @@ inline shift_lane(lane) {
 }
 
 inline clear_lane(lane) {
-  sent_rounds[lane] = 0;
   queued_rounds[lane] = 0;
   late_counts[lane] = 0;
   waited_counts[lane] = 0
@@ -166,9 +167,19 @@ active proctype server() {
       restart_count++;
       clear_lane(SMALL);
       clear_lane(BULK);
-      claimed_rounds = 0;
+      has_heartbeat = false;
       overtaker_count = 0;
       token_count = (HAS_RULE(START_EMPTY) -> 0 : BURST)
+    }
+  :: d_step {
+      !has_heartbeat ->
+      has_heartbeat = true;
+      claimed_rounds = BIT(PAST_COUNT) - 1;
+      do
+      :: HAS_RULE(SKIP_OLD_GRANTS) && claimed_rounds < granted_rounds -> claimed_rounds = claimed_rounds << 1 | 1
+      :: else -> break
+      od;
+      skip
     }
   od
 }

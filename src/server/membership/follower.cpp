@@ -47,7 +47,8 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {
         // A spare gets no heartbeats, but needs the round clock for its hot copies.
-        if (probe.stamp.term != 0) gate_.observe_heartbeat(probe.stamp.term, probe.stamp.send_time);
+        if (probe.stamp.term != 0)
+          gate_.observe_heartbeat(probe.stamp.term, probe.stamp.send_time, probe.stamp.grant_end);
         monitor_.handle_probe(connection, probe);
       });
     case MessageType::kCopyLoad:
@@ -276,7 +277,8 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
   }
   if (!session_.accept_heartbeat(heartbeat.number)) return;
   monitor_.record_leader_message(connection, heartbeat.stamp);
-  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.stamp.send_time)) {
+  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.stamp.send_time,
+                              heartbeat.stamp.grant_end)) {
     gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
   }
   if (heartbeat.log.commit_index != 0) follow_log(heartbeat);

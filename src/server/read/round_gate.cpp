@@ -36,15 +36,17 @@ RoundGate::RoundGate(const ServerEnvironment& environment, ServerStatus& status)
       bucket_(budget_, environment.runtime.get_time()),
       timer_(environment.runtime.create_timer([this] { run_waiters(); })) {}
 
-bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
+bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time, Round grant_end) {
   if (term < term_) return false;
   const bool is_new_term = std::exchange(term_, term) != term;
   if (is_new_term) {
     budget_ = ReadBudget(environment_.config);
     bucket_.adopt_budget(environment_.runtime.get_time());
-    // A previous process of this server may have served any earlier round.
+    // A previous process of this server may have served any past round, and any granted one ahead of its
+    // time.
     used_rounds_ = budget_.is_limited()
-                       ? UsedRounds(leader_time / budget_.round_duration, 2 * count_window_rounds(budget_))
+                       ? UsedRounds(std::max<Round>(leader_time / budget_.round_duration, grant_end),
+                                    2 * count_window_rounds(budget_))
                        : UsedRounds();
     max_round_ = newest_read_round_ = 0;
     clock_offset_samples_.clear();

@@ -23,7 +23,7 @@ class RoundGate {
   RoundGate(const ServerEnvironment& environment, ServerStatus& status);
 
   // Follows the leader's clock. A new term fails all queued reads. Returns false for an earlier term.
-  bool observe_heartbeat(Epoch term, Duration leader_time);
+  bool observe_heartbeat(Epoch term, Duration leader_time, Round grant_end);
   const ReadBudget& get_budget() const { return budget_; }
 
   // Consumes the grant (term, read.round). With kPassed, it has appended `read` to `run`, which must be

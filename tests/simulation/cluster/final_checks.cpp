@@ -55,7 +55,7 @@ class SymbolAudit {
     };
     // A refusal is retried: a corrupt symbol is repaired once a read finds it, and a round may be taken.
     Duration next_request_time{};
-    return cluster_.wait_until_clear(
+    const bool is_verified = cluster_.wait_until_clear(
         [&]() -> std::optional<std::string> {
           if (unverified_.empty()) return std::nullopt;
           if (cluster_.world.events.get_time() >= next_request_time) {
@@ -65,10 +65,14 @@ class SymbolAudit {
           return describe_symbol(unverified_.begin()->second) + " is not readable";
         },
         kRecoveryTimeout);
+    // A server that restarted before these rounds would not learn of them from the leader.
+    cluster_.world.events.run_for((kMaxRequestReads + 2) * round_duration_);
+    return is_verified;
   }
 
  private:
   using SymbolAddress = std::pair<StripeId, Position>;
+  static constexpr int kMaxRequestReads = 16;
 
   SlotSet get_slots(StripeId stripe, Position position) const {
     return layout_->get_symbol_slots(placement_.get_pattern(stripe), position);
@@ -79,15 +83,14 @@ class SymbolAudit {
                        address.second);
   }
 
-  // The leader does not grant these rounds, so they are taken from the near future, at most 16 per server.
+  // The leader does not grant these rounds, so they are taken from the near future.
   void send_requests(MessageClient& reader) {
-    const Duration round_duration = compute_round_duration(cluster_.config.get_read_budget(table_.spec.pool));
     for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
       CoordinatorNode* leader = cluster_.find_leader(group);
       if (leader == nullptr) continue;
       const GroupView view = cluster_.get_view(group);
       const Duration now = leader->get_process()->get_runtime().get_time();
-      const Round round = round_duration == Duration{} ? Round{} : static_cast<Round>(now / round_duration);
+      const Round round = round_duration_ == Duration{} ? Round{} : static_cast<Round>(now / round_duration_);
       std::map<Position, std::vector<ReadItem>> items;
       for (const auto& [tag, address] : unverified_) {
         if (placement_.get_group(address.first) != group) continue;
@@ -95,7 +98,7 @@ class SymbolAudit {
         if (const auto sent = sent_rounds_.find(tag); sent != sent_rounds_.end() && round - sent->second < 32)
           continue;
         std::vector<ReadItem>& batch = items[address.second];
-        if (batch.size() == 16) continue;
+        if (batch.size() == kMaxRequestReads) continue;
         batch.push_back({tag, address.first, round + 1 + batch.size()});
         if (round != 0) sent_rounds_[tag] = round;
       }
@@ -139,6 +142,7 @@ class SymbolAudit {
 
   SimulatedCluster& cluster_;
   const RecordedTable& table_;
+  Duration round_duration_ = compute_round_duration(cluster_.config.get_read_budget(table_.spec.pool));
   std::shared_ptr<const Layout> layout_;
   Placement placement_;
   std::map<uint64_t, SymbolAddress> unverified_;  // By tag.

@@ -1,6 +1,8 @@
 // Traps of power loss, of damaged and old disks, and of what a restarted server has forgotten.
 #include "metadata/metadata_format.h"
 #include "protocol/leader_messages.h"
+#include "protocol/read_messages.h"
+#include "simulation/cluster/message_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -22,6 +24,30 @@ TEST_F(TornSymbolWrite, PowerLossOnAllHoldersDuringFoldsLosesNothing) {
     restart_cluster_after_power_loss();
     ASSERT_EQ(read_row(kRow, 1).put, put);
   }
+}
+
+TEST_F(RestartedServer, RefusesTheGrantsThatItsPredecessorServedEarly) {
+  start_cluster({.code = "replica1", .read_budget = 20});
+  run_for(1s);  // Fills the token bucket.
+  std::vector<ReadRequest> requests;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (get_message_type(info.frame) == ReadRequest::kType)
+      BATCHSTORE_CHECK(decode_message(info.frame, requests.emplace_back()));
+    return FrameAction::kDeliver;
+  });
+  ASSERT_EQ(wait_for_call(start_read({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})), ErrorCode::kOk);
+  cluster_->set_frame_hook({});
+  cluster_->servers[0].crash();
+  cluster_->servers[0].start();
+  run_for(200ms);  // The last grant is 550 ms after the first.
+
+  MessageClient reader(cluster_->world);
+  size_t reply_count = 0;
+  reader.on_reply = [&](Bytes /*frame*/) { ++reply_count; };
+  for (const ReadRequest& request : requests) reader.send(cluster_->config.servers[0].address, request);
+  run_for(1s);
+  EXPECT_GT(reply_count, 0);
+  EXPECT_EQ(cluster_->servers[0].get_status().symbols_served, 0);
 }
 
 TEST_F(OldDiskLooksHealthy, QuickRestartFromAnOldCopyIsDetected) {

@@ -1,7 +1,6 @@
 #include "server/read/round_gate.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
@@ -26,12 +25,12 @@ struct RecordedRun final : ReadRun {
 
 class RoundGateTest : public testing::Test {
  protected:
-  void start_gate(uint32_t burst) {
+  void start_gate(uint32_t burst, Round grant_end = 0) {
     config_.limits.token_burst = burst;
     gate_ = std::make_unique<RoundGate>(environment_, status_);
     run_rounds(20);  // Fills the bucket.
     start_time_ = process_.get_runtime().get_time();
-    gate_->observe_heartbeat(1, kRound * uint64_t{kStart});
+    gate_->observe_heartbeat(1, kRound * uint64_t{kStart}, grant_end);
   }
   void run_rounds(int count) { world_.events.run_for(kRound * count); }
   // Submits the reads of `count` rounds from `first` as one run. Returns the first refusal of a grant.
@@ -89,8 +88,9 @@ TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbe
 TEST_F(RoundGateTest, RefusesAnEarlyReadOfThePreviousProcess) {
   start_gate(16);
   EXPECT_EQ(read_symbol(kStart + 30), Admission::kPassed);
-  start_gate(16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_symbol(kStart + 30), Admission::kInvalidGrant), "kInvalidGrant");
+  start_gate(16, kStart + 31);
+  EXPECT_EQ(read_symbol(kStart + 30), Admission::kInvalidGrant);
+  EXPECT_EQ(read_symbol(kStart + 31), Admission::kPassed);
 }
 
 TEST_F(RoundGateTest, EarlyReadsTakeTheBurstAndThenShareWakeUps) {
@@ -199,7 +199,7 @@ TEST_F(RoundGateTest, ReportsItsLagAndItsNewestRead) {
   EXPECT_EQ(gate_->get_newest_read_round(), kStart + 49);
   run_rounds(100);
   EXPECT_EQ(gate_->count_lag_rounds(), 0);
-  gate_->observe_heartbeat(2, Duration{});
+  gate_->observe_heartbeat(2, Duration{}, 0);
   EXPECT_EQ(gate_->get_newest_read_round(), 0);
 }
 
@@ -215,7 +215,7 @@ TEST_F(RoundGateTest, ANewTermFailsQueuedReads) {
   start_gate(1);
   read_symbol(kStart);
   read_symbol(kStart + 5);
-  gate_->observe_heartbeat(2, Duration{});
+  gate_->observe_heartbeat(2, Duration{}, 0);
   run_rounds(10);
   EXPECT_EQ(count_failed_reads(Admission::kInvalidGrant), 1);
   EXPECT_EQ(tokens_.size(), 1U);
@@ -225,7 +225,7 @@ TEST_F(RoundGateTest, AHigherBudgetDoesNotWaitForTheTokensOfALowerOne) {
   config_.read_budget = 1;
   start_gate(16);  // The bucket is empty for most of a second.
   config_.read_budget = 1000;
-  gate_->observe_heartbeat(2, kRound * uint64_t{kStart});
+  gate_->observe_heartbeat(2, kRound * uint64_t{kStart}, 0);
   submit_reads(kStart, 16, Lane::kSmall, /*term=*/2);
   EXPECT_TRUE(tokens_.empty());
   run_rounds(17);
