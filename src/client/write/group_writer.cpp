@@ -373,6 +373,7 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
       write.source->get_operation().expected_version < result.version) {
     return complete_write(entry, std::move(status), 0);
   }
+  if (result.code == ReplyCode::kTableMoved) return complete_write(entry, std::move(status), 0);
   if (write.server != server) return;  // The answer to an earlier attempt.
   if (write.duplicate_count > 0) {     // The other answers may remove the doubt.
     --write.duplicate_count;

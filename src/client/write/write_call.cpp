@@ -110,6 +110,7 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
           ErrorCode::kDiskFull,
           "cannot write " + row + ": the disk of a server that holds it is full; drop a table or add space"};
     case ReplyCode::kUnknownTable:
+    case ReplyCode::kTableMoved:
       return make_table_dropped_status(*table_);
     case ReplyCode::kEarlierIncarnation:
       return make_stale_handle_status(row, "the table has been restored from a snapshot or an earlier copy");
