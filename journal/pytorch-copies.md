@@ -38,6 +38,8 @@ The cost is a load that is proportional to the rows written since, on each rank.
 
 ## Ranks
 
+[A declared group](pytorch-collective-loads.md) has replaced this design.
+
 | Option | Verdict |
 |---|---|
 | Every load is a collective | Hangs a load on rank 0 before `DistributedDataParallel`, and pairs with unrelated collectives. |

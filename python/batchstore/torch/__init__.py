@@ -10,6 +10,7 @@ except ModuleNotFoundError as error:
 
 from batchstore.torch._data_parallel import extend_data_parallel
 from batchstore.torch._dense_optimizer import extend_torch_optimizers
+from batchstore.torch._load_group import declare_load_group
 from batchstore.torch._lookup import PrefetchedInput
 from batchstore.torch._modules import Embedding, EmbeddingBag
 from batchstore.torch._operator import register_operators
@@ -26,6 +27,7 @@ __all__ = [
     "SparseAdam",
     "SparseSGD",
     "TableWeight",
+    "declare_load_group",
     "drop_snapshots",
     "list_dense_parameters",
 ]

@@ -26,13 +26,12 @@ class GatheredRows(torch.autograd.Function):
         ctx: Any, weight: TableWeight, ids: torch.Tensor, rows: torch.Tensor, padding_idx: int | None
     ) -> torch.Tensor:
         ctx.weight, ctx.ids, ctx.padding_idx = weight, ids, padding_idx
-        ctx.collective_count = weight.collective_counts.at_last_lookup
         return rows.detach()
 
     @staticmethod
     def backward(ctx: Any, values: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         ids, values = remove_padding(ctx.ids, values.to_dense(), ctx.padding_idx)
-        gradient = ctx.weight.make_gradient(ids, values, ctx.collective_count)
+        gradient = ctx.weight.make_gradient(ids, values)
         return gradient if gradient.requires_grad else gradient._coalesced_(True), None, None, None
 
 
@@ -56,7 +55,7 @@ class _Proxy(torch.autograd.Function):
                     f"a compiled lookup of table {ctx.weight.table.name!r} does not support create_graph=True"
                 )
             ids, values = map(torch.cat, zip(*parts, strict=True))
-            return ctx.weight.make_gradient(ids, values, ctx.weight.collective_counts.at_last_lookup)
+            return ctx.weight.make_gradient(ids, values)
         return None
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import warnings
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any, cast
@@ -16,9 +15,9 @@ from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
 from batchstore.torch._copies import TableCopy, compute_checksum
 from batchstore.torch._inherited_state import find_stored_state
+from batchstore.torch._load_group import run_load
 from batchstore.torch._memory import has_memory_for_copy
 from batchstore.torch._options import SaveRows
-from batchstore.torch._rank_loads import LoadBarrier, SkippedLoad
 from batchstore.torch._snapshots import (
     find_or_create_snapshot,
     get_client,
@@ -45,13 +44,8 @@ def _find_changed_rows(old_rows: torch.Tensor, new_rows: torch.Tensor) -> torch.
     return (has_other_sign | ~torch.isclose(old_rows, new_rows, rtol=0, atol=0, equal_nan=True)).any(dim=1)
 
 
-def compute_entries_checksum(entries: Entries) -> int:
-    return zlib.crc32(repr([(name, compute_checksum(entries[name])) for name in sorted(entries)]).encode())
-
-
-def create_load_barrier(table: Table, kind: str = "") -> LoadBarrier:
-    description = f"the {kind} state" if kind else "the rows"
-    return LoadBarrier(f"{table.creation_id}-{kind}", f"{description} of table {table.name!r}")
+def describe_content(table: Table, kind: str = "") -> str:
+    return f"the {f'{kind} state' if kind else 'rows'} of table {table.name!r}"
 
 
 @dataclass(frozen=True)
@@ -67,6 +61,7 @@ class TableContent:
     initial_value: float = 0  # An entry is the stored value plus this one.
     is_initial: bool = False  # Entries hold initial values, or refer to no snapshot, whatever is stored.
     mask_rows: Callable[[torch.Tensor], torch.Tensor] | None = None  # Selects ids; the others are initial.
+    share: tuple[int, ...] = (0, 1)  # Writes cover the ids for which id % share[1] == share[0].
 
     def _get_columns(self, name: str) -> slice:
         first_column = list(self.widths).index(name) * self.table.dim
@@ -85,10 +80,7 @@ class TableContent:
     def _find_source(self, table: Table | None) -> Table | None:
         return find_stored_state(table, self.kind) if self.kind and table is not None else table
 
-    def _find_skipped_load(self) -> SkippedLoad | None:
-        return create_load_barrier(self.table, self.kind).find_skipped_load()
-
-    def _read_chunk(self, source: Table | SkippedLoad | None, ids: torch.Tensor) -> torch.Tensor:
+    def _read_chunk(self, source: Table | None, ids: torch.Tensor) -> torch.Tensor:
         """Returns the stored values. Those of a missing state, or of Adam's missing step counts, are 0."""
         rows = torch.zeros(len(ids), 0, device="cpu") if source is None else source.get(ids)
         missing_count = sum(self.widths.values()) - rows.shape[1]
@@ -108,9 +100,7 @@ class TableContent:
             raise self._make_copy_error(
                 "it and the other copies of tables would take over half of the memory"
             )
-        source = self._find_skipped_load() or (
-            None if self.is_initial and self.kind else self._find_source(self._resolve_table())
-        )
+        source = None if self.is_initial and self.kind else self._find_source(self._resolve_table())
         with torch.inference_mode(False):
             shapes = {name: (self.row_count, self.widths[name]) for name in names}
             matrices = {name: torch.empty(shapes[name], dtype=self.dtype, device="cpu") for name in names}
@@ -129,9 +119,6 @@ class TableContent:
         return UncopyableTableError(f"table {self.table.name!r} cannot be copied: {cause}")
 
     def _create_reference(self) -> torch.Tensor:
-        if (load := self._find_skipped_load()) and load.reference is not None:
-            return load.reference
-        create_load_barrier(self.table, self.kind).check_loaded()
         table = self._resolve_table()
         with torch.inference_mode(False):
             return make_reference(table, None if self.is_initial else find_or_create_snapshot(table))
@@ -193,25 +180,18 @@ class TableContent:
                     f"initial_accumulator_value={self.initial_value}; create the optimizer with a lower value"
                 )
 
-    def write_entries(self, entries: Entries) -> None:
-        """Stores the rows that differ."""
-        barrier = create_load_barrier(self.table, self.kind)
-        with barrier.coordinate_load(lambda: compute_entries_checksum(entries)) as is_current:
-            if is_current:
-                self._write_rows(entries, refusal=None)
-            else:
-                barrier.record_skipped_load(self._copy_load(entries))
+    def write_entries(self, entries: Entries, is_needed: bool = True) -> bool:
+        """Stores the rows that differ. See run_load."""
 
-    def _copy_load(self, entries: Entries) -> SkippedLoad:
-        name, entry = next(iter(entries.items()))
-        if is_reference(entry):
-            snapshot = open_snapshot(self._resolve_table(), name, entry)
-            return SkippedLoad(self._find_source(snapshot), entry.clone())
-        dtype = self.dtype if self.kind else get_torch_dtype(self.table.dtype)
-        rows = torch.zeros(self.row_count, sum(self.widths.values()), dtype=dtype, device="cpu")
-        for name, entry in entries.items():  # Only a step omits one, and it raises after a skipped load.
-            rows[:, self._get_columns(name)] = entry.detach().to("cpu", dtype) - self.initial_value
-        return SkippedLoad(rows)
+        def describe_values() -> str:
+            self.table.client.flush()  # Another rank may load the rows that this one has queued.
+            checksums = [(name, compute_checksum(entries[name])) for name in sorted(entries)]
+            return repr((self.table.creation_id, self.kind, self.row_count, self.initial_value, checksums))
+
+        def write_share(*share: int) -> None:
+            replace(self, share=share)._write_rows(entries, refusal=None)
+
+        return run_load(describe_content(self.table, self.kind), describe_values, write_share, is_needed)
 
     def check_stored(self, entries: Entries, refusal: str) -> None:
         """Raises for the first row that differs. `refusal` explains why it is not written."""
@@ -252,6 +232,10 @@ class TableContent:
             exact._write_chunk(target, chunk_ids, chunks, refusal)
 
     def _write_chunk(self, target: Table, ids: torch.Tensor, chunks: Entries, refusal: str | None) -> None:
+        notify_observers(self.table._get_observed_id(), ids.numpy())  # Also of the other ranks' shares.
+        if self.share[1] > 1:
+            is_own = ids % self.share[1] == self.share[0]
+            ids, chunks = ids[is_own], {name: chunk[is_own] for name, chunk in chunks.items()}
         is_changed = torch.ones_like(ids, dtype=torch.bool)
         with contextlib.suppress(UnwrittenRowError):
             old_rows = self._add_initial_value(self._read_chunk(target, ids))
@@ -259,7 +243,6 @@ class TableContent:
             for name, chunk in chunks.items():
                 rounded_rows = chunk.to(get_torch_dtype(target.dtype)).to(self.dtype)
                 is_changed |= _find_changed_rows(old_rows[:, self._get_columns(name)], rounded_rows)
-        notify_observers(self.table._get_observed_id(), ids.numpy())  # Another rank may have stored them.
         if not len(ids := ids[is_changed]):
             return
         if refusal:

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -12,8 +12,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
 from batchstore.errors import UnsupportedOperationError
-from batchstore.torch._distributed import UNTIL_STEP, average_gradients, get_parallel_model, has_any_failed
-from batchstore.torch._rank_loads import register_rank
+from batchstore.torch._distributed import UNTIL_STEP, average_gradients, get_parallel_model
 from batchstore.torch._version import call_after_backward, disable_compilation, get_backward_id
 from batchstore.torch._weight import TableWeight
 
@@ -158,15 +157,6 @@ def _hide_weights(module: torch.nn.Module, ignored_names: set[str]) -> Iterator[
         attributes.update(old_attributes)
 
 
-def _adopt_stored_rows(weights: Iterable[TableWeight], group: Any) -> None:
-    """Replaces the broadcast from rank 0: waits for its load, and makes later loads wait for all ranks."""
-    device = next(iter(weights)).device
-    has_any_failed(group, device, False)
-    for weight in weights:
-        weight.load_barrier.record_join()
-    has_any_failed(group, device, False)
-
-
 def _register_hooks(
     model: DistributedDataParallel, dense_parameters: list[Any], weights: list[TableWeight]
 ) -> None:
@@ -192,13 +182,9 @@ def _wrap_constructor() -> None:
             return
         ignored_names = set(getattr(module, _IGNORED_NAMES, ()))
         dense_parameters = _list_reduced_parameters(module, ignored_names)
-        register_rank()  # The collectives below wait for the load of another rank.
         with _hide_weights(module, ignored_names), _provide_reducer_parameter(module, ignored_names):
             construct_model(self, module, *arguments, **options)
-        if averaged_weights := list(
-            dict.fromkeys(weights[name] for name in weights if name not in ignored_names)
-        ):
-            _adopt_stored_rows(averaged_weights, self.process_group)
+        averaged_weights = list(dict.fromkeys(weights[name] for name in weights if name not in ignored_names))
         _register_hooks(self, dense_parameters, averaged_weights)
 
     DistributedDataParallel.__init__ = construct_with_tables
@@ -235,8 +221,6 @@ def _wrap_state_broadcast() -> None:
     ) -> None:
         if weights := _find_weights(module):
             params_and_buffers_to_ignore = {*params_and_buffers_to_ignore, *weights}
-            register_rank()
-            _adopt_stored_rows(weights.values(), process_group)
         broadcast_state(
             module,
             process_group,

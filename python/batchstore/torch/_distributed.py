@@ -5,6 +5,7 @@ import importlib
 import inspect
 import weakref
 import zlib
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -27,7 +28,14 @@ _AVERAGING_HOOK_MODULES = {
 }
 
 # Gloo's thread would otherwise free its tensor, which aborts the process if the interpreter is exiting.
-_last_work_by_group: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+_recent_works: weakref.WeakKeyDictionary[Any, deque[Any]] = weakref.WeakKeyDictionary()  # By group.
+_RETAINED_WORK_COUNT = 7  # The most collectives that a backward pass and a step take.
+
+
+def _run_collective(collective: Any, *tensors: Any, group: Any) -> None:
+    work = collective(*tensors, group=group, async_op=True)
+    _recent_works.setdefault(group, deque(maxlen=_RETAINED_WORK_COUNT)).append(work)
+    work.wait()
 
 
 def get_parallel_model(weight: TableWeight) -> Any:
@@ -46,11 +54,7 @@ def _is_averaging_hook(hook: Any, state: Any, model: DistributedDataParallel) ->
 
 
 def find_process_group(weight: TableWeight) -> Any:
-    """Returns the ranks that train `weight` together, or None if this trainer is independent.
-
-    Ranks that exchanged nothing since the lookup are independent. After any other exchange than that of
-    DistributedDataParallel, it is unknown whether each of them holds the whole gradient or a part.
-    """
+    """Returns the ranks that train `weight` together, for an optimizer that declares no process_group."""
     if (model := get_parallel_model(weight)) is not None:
         if (
             model.pending_parameter_ids == {UNTIL_STEP}
@@ -66,11 +70,9 @@ def find_process_group(weight: TableWeight) -> Any:
                     "to apply the mean gradient of the ranks."
                 )
         return model.process_group
-    if getattr(weight.grad, "has_added_tensor", False):
-        weight.collective_counts.record_assignment()
-    if weight.collective_counts.has_collective_since_gradient_began() and weight.has_gradient_rows():
+    if count_ranks() > 1 and weight.has_gradient_rows():
         raise UnsupportedOperationError(
-            f"the ranks communicated while they computed the gradient of table {weight.table.name!r}. "
+            f"there are several ranks, and no DistributedDataParallel has table {weight.table.name!r}. "
             "Create its optimizer with process_group=torch.distributed.group.WORLD to apply their "
             "mean gradient once, or with process_group=False to apply the gradient of each rank."
         )
@@ -79,7 +81,7 @@ def find_process_group(weight: TableWeight) -> Any:
 
 def _gather_tensors(tensor: torch.Tensor, group: Any) -> list[torch.Tensor]:
     tensors = [torch.empty_like(tensor) for _ in range(group.size())]
-    distributed.all_gather(tensors, tensor, group)
+    _run_collective(distributed.all_gather, tensors, tensor, group=group)
     return tensors
 
 
@@ -134,9 +136,9 @@ def average_gradients(weights: list[TableWeight], group: Any) -> None:
             weight.grad = make_sparse_rows(ids, values.div_(group.size()), weight.shape).coalesce()
 
 
-def has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:
+def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:
     failure_count = torch.tensor([int(has_failed)], device=device)
-    distributed.all_reduce(failure_count, group=group)
+    _run_collective(distributed.all_reduce, failure_count, group=group)
     return bool(failure_count)
 
 
@@ -186,7 +188,7 @@ def agree_on_gradients(weights: list[TableWeight], group: Any, options: str) -> 
         get_parallel_model(weight) is not None and not _is_within_rounding(gradient, weight.grad)
         for weight, gradient in zip(weights, own_gradients, strict=True)
     )
-    if has_any_failed(group, device, has_diverged):
+    if _has_any_failed(group, device, has_diverged):
         for weight, gradient in zip(weights, own_gradients, strict=True):
             weight.grad = gradient
         raise UnsupportedOperationError(
@@ -206,8 +208,7 @@ def wait_for_all_writes(group: Any, device: torch.device, progress: StepProgress
 
     def count_failures(has_failed: bool) -> int:
         counts = torch.tensor([int(has_failed), int(progress.may_have_written)], device=device)
-        work = _last_work_by_group[group] = distributed.all_reduce(counts, group=group, async_op=True)
-        work.wait()
+        _run_collective(distributed.all_reduce, counts, group=group)
         progress.may_have_written = bool(counts[1])
         return int(counts[0])
 

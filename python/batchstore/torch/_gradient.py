@@ -56,8 +56,6 @@ def _extract_values(gradient: Any) -> Any:
 class RowGradient(torch.Tensor):
     """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
-    has_added_tensor = False  # The program has added or copied another tensor to it.
-
     @cached_property
     def _coalesced_copies(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
         """Each result of coalesce() since the last step, and its original values."""
@@ -107,8 +105,6 @@ class RowGradient(torch.Tensor):
                 gradient._coalesced_copies.append((result, result._values().clone()))
             elif gradient is not None and (name in ("copy_", "zero_") or func == torch.Tensor.data.__set__):
                 gradient._coalesced_copies.clear()
-            if name in ("add_", "sub_", "copy_"):
-                result.has_added_tensor = True
             if name == "detach" or func == torch.Tensor.data.__get__:
                 result.__class__ = cls
                 result._coalesced_copies = args[0]._coalesced_copies

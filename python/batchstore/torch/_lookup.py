@@ -13,7 +13,6 @@ from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
 from batchstore._connection import list_other_queued_writes
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table_requests import Lookup
-from batchstore.torch._collectives import count_collectives
 from batchstore.torch._version import disable_compilation, is_capturing_cuda_graph
 from batchstore.torch._weight import TableWeight
 
@@ -137,7 +136,6 @@ class PrefetchedInput:
         self.handle = create_handle(self)
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
-            lookup.weight.load_barrier.record_read()
             lookup.weight.observers[id(lookup)] = lookup
             if list_other_queued_writes(lookup.weight.table.client, lookup.weight.table._get_observed_id()):
                 lookup.record_change(None)
@@ -148,10 +146,8 @@ class PrefetchedInput:
         if [id(weight) for weight in weights] != [id(lookup.weight) for lookup in self.lookups]:
             raise InvalidArgumentError("input was prefetched by another module")
         _check_not_capturing()
-        collective_count = count_collectives()
         for lookup in self.lookups:
             lookup.weight.check_copies(lookup.id_array)
-            lookup.weight.collective_counts.record_lookup(collective_count)
         outdated = {
             index: indices
             for index, lookup in enumerate(self.lookups)
@@ -169,9 +165,6 @@ class PrefetchedInput:
             rows = _Reads([lookup.make_read(lookup.ids) for lookup in lookups]).wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
             rows[index] = rows[index].index_copy(0, indices, new_rows)
-        for index, lookup in enumerate(lookups):
-            if skipped_load := lookup.weight.load_barrier.find_skipped_load():
-                rows[index] = skipped_load.get(lookup.ids)
         for input in self.inputs:  # Compiled graphs read them.
             if input.is_cuda:
                 input.record_stream(torch.cuda.current_stream(input.device))

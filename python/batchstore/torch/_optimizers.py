@@ -14,7 +14,6 @@ from batchstore.table import Table
 from batchstore.table_requests import Gradient
 from batchstore.torch._content import ROW_STEP
 from batchstore.torch._options import convert_flag
-from batchstore.torch._rank_loads import LoadBarrier
 from batchstore.torch._table_optimizer import Group, TableOptimizer, list_weights
 from batchstore.torch._table_state import COUNTED_STEP, AdamState, TableState
 from batchstore.torch._version import HAS_EXTENSION_API
@@ -114,9 +113,6 @@ class _StatefulOptimizer(TableOptimizer):
     def _prepare_step(self, group: Group, weight: TableWeight, ids: NDArray[np.int64]) -> None:
         super()._prepare_step(group, weight, ids)
         self._get_state(weight).prepare_step(group, ids)
-
-    def _list_load_barriers(self, weight: TableWeight) -> list[LoadBarrier]:
-        return [weight.load_barrier, self._table_states[weight].load_barrier]
 
     def _record_step(self, weight: TableWeight, ids: NDArray[np.int64]) -> None:
         super()._record_step(weight, ids)

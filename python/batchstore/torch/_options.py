@@ -1,6 +1,6 @@
 """Checks the options of modules and optimizers."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 
@@ -23,3 +23,11 @@ def convert_save_rows(value: object) -> SaveRows:
         return None if value is None else convert_flag("save_rows", value)
     except ArgumentTypeError:
         raise ArgumentTypeError(f'save_rows is {value!r}; expected None, True, False or "snapshot"') from None
+
+
+def check_process_group(process_group: Any) -> Any:
+    if not (process_group is None or process_group is False or hasattr(process_group, "rank")):
+        raise ArgumentTypeError(
+            f"process_group is {process_group!r}; expected a group that includes this rank, False or None"
+        )
+    return process_group

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
 from batchstore.errors import (
-    ArgumentTypeError,
     Error,
     InvalidArgumentError,
     NonFiniteError,
@@ -28,9 +27,9 @@ from batchstore.torch._distributed import (
     wait_for_all_writes,
 )
 from batchstore.torch._gradient import RowGradient
-from batchstore.torch._options import convert_flag
+from batchstore.torch._load_group import declare_load_group
+from batchstore.torch._options import check_process_group, convert_flag
 from batchstore.torch._pickling import HandleHolder
-from batchstore.torch._rank_loads import LoadBarrier
 from batchstore.torch._version import disable_compilation
 from batchstore.torch._weight import TableWeight
 
@@ -85,7 +84,8 @@ class TableOptimizer(HandleHolder, torch.optim.Optimizer):
     them, and a later step() or flush() raises their error.
     With `stochastic_rounding`, 16-bit rows keep small updates.
     All ranks of `process_group` call step(), which applies their mean gradient once. With False, each applies
-    its own. The default is the group of the DistributedDataParallel that holds the table, if any.
+    its own. The default is the group of the DistributedDataParallel that holds the table. With several ranks
+    and neither of those, step() raises.
     """
 
     kind: ClassVar[str]
@@ -101,9 +101,7 @@ class TableOptimizer(HandleHolder, torch.optim.Optimizer):
         asynchronous: bool = False,
         process_group: Any = None,
     ) -> None:
-        if not (process_group is None or process_group is False or hasattr(process_group, "rank")):
-            raise ArgumentTypeError(f"process_group is {process_group!r}; expected a group, False or None")
-        self._process_group = process_group
+        self._process_group = check_process_group(process_group)
         options = {
             "maximize": maximize,
             "stochastic_rounding": stochastic_rounding,
@@ -200,14 +198,10 @@ class TableOptimizer(HandleHolder, torch.optim.Optimizer):
         weight.check_copies(ids)
         if isinstance(gradient := weight.grad, RowGradient):
             gradient.check_coalesced_copies(weight.table.name)
-        weight.load_barrier.check_loaded()
         if weight.deferred_zero_grad:
             weight.deferred_zero_grad.begin_step(weight)
         if len(ids):
             weight.ownership.check_writer(weight.table.name)
-
-    def _list_load_barriers(self, weight: TableWeight) -> list[LoadBarrier]:
-        return [weight.load_barrier]
 
     def _record_step(self, weight: TableWeight, ids: NDArray[np.int64]) -> None:
         weight.record_step(ids)
@@ -270,7 +264,9 @@ class TableOptimizer(HandleHolder, torch.optim.Optimizer):
             for group, weight in entries:
                 gradient = sparse_gradients.get(weight)
                 ids = _NO_IDS if gradient is None else gradient._indices()[0].to("cpu", copy=True).numpy()
-                self._prepare_step(group, weight, ids)
+                # A step loads the entries of `state` that the program has changed.
+                with declare_load_group(process_groups.get(weight, self._process_group)):
+                    self._prepare_step(group, weight, ids)
         except Exception:
             if devices:  # The other ranks raise in the first group's collective.
                 announce_refused_step(*next(iter(devices.items())))
@@ -290,8 +286,6 @@ class TableOptimizer(HandleHolder, torch.optim.Optimizer):
             for group, weight in entries:
                 if weight not in gradients:
                     continue
-                for barrier in self._list_load_barriers(weight):
-                    barrier.record_step(is_independent=weight not in process_groups)
                 ids, values = gradients[weight]
                 if process_group := process_groups.get(weight):
                     share = slice(process_group.rank(), None, process_group.size())

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from batchstore._arrays import get_torch_dtype
 from batchstore.errors import UnsupportedOperationError
-from batchstore.torch._content import ROW_STEP, TableContent, create_load_barrier
+from batchstore.torch._content import ROW_STEP, TableContent, describe_content
 from batchstore.torch._copies import CopyMonitor, TableCopy, compute_checksum
 from batchstore.torch._inherited_state import InheritedState, find_stored_state, make_foreign_state_error
 from batchstore.torch._snapshots import is_reference
@@ -34,8 +34,7 @@ class TableState(MutableMapping[str, Any]):
         self.inherited_state = InheritedState(None if is_shared else find_stored_state(weight.table, kind))
         self.has_own_rows = False  # The optimizer has stepped or loaded a row.
         self._known_write_count = weight.state_write_counts[kind]
-        self.load_barrier = create_load_barrier(weight.table, kind)
-        self._monitor = CopyMonitor(self.load_barrier.description)
+        self._monitor = CopyMonitor(describe_content(weight.table, kind))
         # The entries that were read or assigned since the last step, and the copies that were read.
         self._tensors: dict[str, torch.Tensor] = {}
         self._copies: dict[str, TableCopy] = {}
@@ -188,11 +187,10 @@ class TableState(MutableMapping[str, Any]):
                 if self.inherited_state.state is not None:  # The other entries must not stay inherited.
                     entries = self._read_entries(list(self._widths))
             (content := self._make_content()).check_entries(entries)
-            self._write_entries(content, entries, self.counts)
+            self._write_entries(content, entries, self.counts, is_needed=True)
             for copy in self._copies.values():
                 copy.accept_change()
         self._retire_entries(list(self._tensors))
-        self.load_barrier.check_loaded()
         self._monitor.check_copies(ids)
         if len(ids):  # lr_decay needs the count of the steps that are stored.
             self._check_ownership(must_start_empty=bool(group.get("lr_decay")) and not self.has_own_rows)
@@ -242,20 +240,23 @@ class TableState(MutableMapping[str, Any]):
     ) -> None:
         """May change `counts`, which replace those of this object. `source` is the dict that had both."""
         self._weight.table.refresh_info()
-        if entries and (self.load_barrier.is_used() or not self._is_round_trip(entries, source)):
-            self._write_entries(self._make_content(initial_value), entries, counts)
-        elif not entries and counts["step"]:
+        if entries:
+            is_needed = not self._is_round_trip(entries, source)
+            self._write_entries(self._make_content(initial_value), entries, counts, is_needed)
+        elif counts["step"]:
             self.adopt_stored_state()
         self._saved_copies = {}
         self._retire_entries(list(self._tensors))
         self._monitor.accept_changes()
 
     def _write_entries(
-        self, content: TableContent, entries: dict[str, torch.Tensor], counts: dict[str, Any]
-    ) -> None:
-        self._weight.ownership.check_writer(self._weight.table.name)
-        content.write_entries(entries)
-        self.adopt_stored_state()
+        self, content: TableContent, entries: dict[str, torch.Tensor], counts: dict[str, Any], is_needed: bool
+    ) -> bool:
+        if is_needed:
+            self._weight.ownership.check_writer(self._weight.table.name)
+        if is_written := content.write_entries(entries, is_needed):
+            self.adopt_stored_state()
+        return is_written
 
 
 def _convert_count(count: Any) -> torch.Tensor:
@@ -277,14 +278,18 @@ class AdamState(TableState):
         return torch.zeros((), device="cpu").expand(len(self._weight), 1)
 
     def _write_entries(
-        self, content: TableContent, entries: dict[str, torch.Tensor], counts: dict[str, Any]
-    ) -> None:
-        is_lowered = counts["step"] < counts.get(COUNTED_STEP, 0)
-        if is_lowered and not any(map(is_reference, entries.values())):
+        self, content: TableContent, entries: dict[str, torch.Tensor], counts: dict[str, Any], is_needed: bool
+    ) -> bool:
+        is_reset = counts["step"] < counts.get(COUNTED_STEP, 0) and not any(
+            map(is_reference, entries.values())
+        )
+        if is_reset:
             entries = entries | {ROW_STEP: self._make_zero_counts()}
-            counts[COUNTED_STEP] = _convert_count(counts["step"])
-        super()._write_entries(content, entries, counts)
-        self._last_step = (0, 0)
+        if is_written := super()._write_entries(content, entries, counts, is_needed):
+            self._last_step = (0, 0)
+            if is_reset:
+                counts[COUNTED_STEP] = _convert_count(counts["step"])
+        return is_written
 
     def load_entries(
         self, entries: dict[str, torch.Tensor], counts: dict[str, Any], initial_value: float, source: object

@@ -18,14 +18,12 @@ from batchstore._arrays import get_torch_dtype
 from batchstore._row_changes import ANY_TABLE, get_observers, notify_observers
 from batchstore.errors import ArgumentTypeError, UnsupportedOperationError
 from batchstore.table import Table
-from batchstore.torch._collectives import CollectiveCounts
-from batchstore.torch._content import TableContent, create_load_barrier
+from batchstore.torch._content import TableContent, describe_content
 from batchstore.torch._copies import CopyMonitor, compute_checksum
 from batchstore.torch._deferred_zero_grad import DeferredZeroGrad
 from batchstore.torch._fork import ForkOwnership
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
 from batchstore.torch._options import SaveRows
-from batchstore.torch._rank_loads import register_rank
 from batchstore.torch._snapshots import drop_unreferenced_snapshots, is_reference
 from batchstore.torch._version import disable_compilation, forbid_data_access, forbid_data_assignment
 
@@ -89,15 +87,12 @@ class TableWeight(torch.nn.Parameter):
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
         self.deferred_zero_grad: DeferredZeroGrad | None = None  # Set if a torch optimizer was given it.
         self.observers = get_observers(ANY_TABLE if table._follows_name else table._get_observed_id())
-        self.load_barrier = create_load_barrier(table)
-        self._copy_monitor = CopyMonitor(self.load_barrier.description)
+        self._copy_monitor = CopyMonitor(describe_content(table))
         self._last_tied_entry: tuple[object, str, int] = None, "", 0  # Its load, key and checksum.
         self.state_write_counts: Counter[str] = Counter()  # Of steps and loads, by the kind of optimizer.
         self.parallel_model: weakref.ref[Any] | None = None  # The DistributedDataParallel that averages it.
-        self.collective_counts = CollectiveCounts()
         self.ownership = ForkOwnership()
         _weights[id(self)] = self
-        register_rank()
 
     def __repr__(self) -> str:
         return f"TableWeight({self.table!r}, device='{self.device}', requires_grad={self.requires_grad})"
@@ -178,10 +173,8 @@ class TableWeight(torch.nn.Parameter):
     @disable_compilation
     def grad(self, gradient: torch.Tensor | None) -> None:
         _GRAD.__set__(self, gradient)
-        if self.has_gradient_rows():
-            self.collective_counts.record_assignment()
-            if self.deferred_zero_grad:
-                self.deferred_zero_grad.keep_gradient()
+        if self.deferred_zero_grad and self.has_gradient_rows():
+            self.deferred_zero_grad.keep_gradient()
 
     @grad.deleter
     def grad(self) -> None:
@@ -280,11 +273,10 @@ class TableWeight(torch.nn.Parameter):
     def data(self, _: torch.Tensor) -> None:
         raise self.make_error("assignment to .data")
 
-    def make_gradient(self, ids: torch.Tensor, values: torch.Tensor, collective_count: int) -> torch.Tensor:
-        """Returns what a backward pass gives autograd for this weight. `collective_count` is the lookup's."""
+    def make_gradient(self, ids: torch.Tensor, values: torch.Tensor) -> torch.Tensor:
+        """Returns what a backward pass gives autograd for this weight."""
         if self.deferred_zero_grad:
             self.deferred_zero_grad.begin_backward(self)
-        self.collective_counts.record_gradient(collective_count, self.has_gradient_rows())
         ids = ids.to(self.device, non_blocking=self.is_cuda, copy=True)
         return make_sparse_rows(ids, values.to(self.device, self.dtype), self.shape)
 
@@ -293,7 +285,6 @@ class TableWeight(torch.nn.Parameter):
         notify_observers(self.table._get_observed_id(), ids)  # Other ranks have written some of them.
         if self.deferred_zero_grad:
             self.deferred_zero_grad.end_step(self)
-        self.collective_counts.record_step()
 
     def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(

@@ -125,7 +125,9 @@ def check_ranks_without_a_wrapper(table):
     model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
     optimizer = SparseSGD(model, lr=1)
     model[0](ALL_IDS).sum().backward()
-    optimizer.step()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="process_group="):
+        optimizer.step()
+    SparseSGD(model, lr=1, process_group=False).step()
     distributed.barrier()
     assert table.get(ALL_IDS).eq(-2).all()
     distributed.all_reduce(model[0].weight.grad)

@@ -1,4 +1,4 @@
-"""When two ranks exchange the gradients of tables, and when a step refuses to guess whether they did."""
+"""When two ranks exchange the gradients of tables, and when a step needs a declared process group."""
 
 import copy
 import functools
@@ -75,7 +75,7 @@ def check_backward_passes(rank, table):
     compare_with_local_model(table, run_static_graph_of_reentrant_segments, sparse=False)
 
 
-def check_lookups_after_a_collective(rank, table):
+def check_step_without_a_declared_group(rank, table):
     module = Embedding(table, freeze=False)
     weight, optimizer = module.weight, SparseSGD(module)
     for later_use in ("lookup", "backward", "add_"):
@@ -100,10 +100,11 @@ def check_lookups_after_a_collective(rank, table):
         optimizer.step()
     assert not table.get_versioned(ALL_IDS).written.any()
 
-    distributed.barrier()
-    optimizer.zero_grad()  # The collectives of discarded gradients do not count.
+    optimizer.zero_grad()
+    optimizer.step()  # Without a gradient, there is nothing to declare.
     module(IDS).sum().backward()
-    optimizer.step()
+    with pytest.raises(UnsupportedOperationError, match="process_group="):
+        optimizer.step()
 
 
 def check_model_without_dense_parameters(rank, table):
@@ -147,7 +148,7 @@ def check_communication_hooks(rank, table):
     "check_rank",
     [
         check_backward_passes,
-        check_lookups_after_a_collective,
+        check_step_without_a_declared_group,
         check_model_without_dense_parameters,
         check_communication_hooks,
     ],

@@ -56,12 +56,6 @@ def check_last_collective_of_a_step(_, table, name):
     assert references[-1]() is not None
 
 
-def test_step_retains_its_last_collective(create_table, tmp_path):
-    run_ranks(tmp_path, check_last_collective_of_a_step, create_table(), "all_reduce")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="only the last one is retained"
-)
-def test_step_retains_its_earlier_collective(create_table, tmp_path):
-    run_ranks(tmp_path, check_last_collective_of_a_step, create_table(), "all_gather")
+@pytest.mark.parametrize("name", ["all_reduce", "all_gather"])
+def test_step_retains_its_collectives(create_table, tmp_path, name):
+    run_ranks(tmp_path, check_last_collective_of_a_step, create_table(), name)

@@ -1,15 +1,15 @@
-"""A load waits for each rank that uses the table, and writes only values on which they agree."""
+"""A load is a collective of the declared ranks, and writes only values on which they agree."""
 
-import contextlib
 import datetime
+import os
+import random
 import time
 from unittest import mock
 
 import pytest
 import torch
-from batchstore import Table, UnsupportedOperationError
-from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD, drop_snapshots
-from batchstore.torch._rank_loads import _RankStatuses
+from batchstore import NonFiniteError, OutcomeUnknownError, Put, Table, UnsupportedOperationError
+from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD, declare_load_group, drop_snapshots
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
@@ -89,42 +89,27 @@ def check_different_loads(rank, table):
 def check_initial_load_on_one_rank(rank, table):
     module = Embedding(table, freeze=False)
     if rank == 0:
-        time.sleep(0.2)
-        load_value(module, 4)
-        load_value(module, 5)
-    model = DistributedDataParallel(module, init_sync=False)
+        expect_timeout(load_value, module, 3)
+        assert not table.get(ALL_IDS).any()
+        with declare_load_group(False):
+            load_value(module, 4)
+            load_value(module, 5)
+    model = DistributedDataParallel(module)
     assert module(ALL_IDS).eq(5).all()
     load_value(module, 4)
     step_all_rows(model, SparseSGD(module, lr=1))
     assert module(ALL_IDS).eq(3).all()
 
 
-def check_different_initial_loads(rank, table):
-    module = Embedding(table, freeze=False)
-    if rank == 0:
-        load_value(module, 1)
-    distributed.barrier()
-    if rank == 1:
-        expect_timeout(load_value, module, 2)
-    assert table.get(ALL_IDS).eq(1).all()
-
-
 def check_late_start(rank, table):
-    """Rank 0 finishes all loads before the others start theirs."""
     optimizer = Adagrad(module := Embedding(table, freeze=False), initial_accumulator_value=0.5)
-    if rank:
-        get_store().wait(["has_loaded"])
+    time.sleep(0.3 * rank)
     for value in (1, 2, 4, 1, 4):
         module.load_state_dict({"weight": (rows := torch.full((100, 4), float(value)))})
         optimizer.load_state_dict(optimizer.state_dict() | {"state": {0: {"step": value, "sum": rows}}})
         rows.zero_()
         sums = optimizer.state_dict()["state"][0]["sum"]
         assert all(each.eq(value).all() for each in (module(ALL_IDS), module.state_dict()["weight"], sums))
-        if rank and value == 2:
-            with pytest.raises(UnsupportedOperationError, match="another rank has replaced"):
-                step_all_rows(module, optimizer)
-    get_store().set("has_loaded", "1")
-    assert table.get(ALL_IDS).eq(4).all()
 
 
 def check_late_start_with_references(rank, table):
@@ -133,42 +118,97 @@ def check_late_start_with_references(rank, table):
         table.put(ALL_IDS, torch.full((100, 4), float(value)))
         checkpoints[value] = module.state_dict()
     distributed.broadcast_object_list(checkpoints)
-    if rank:
-        get_store().wait(["has_loaded_references"])
+    time.sleep(0.3 * rank)
     for value, saved in enumerate(checkpoints):
         module.load_state_dict(saved)
         assert module(ALL_IDS).eq(value).all()
-        if rank and not value:
-            assert torch.equal(module.state_dict()["weight"], saved["weight"])
-    get_store().set("has_loaded_references", "1")
     assert table.get(ALL_IDS).eq(1).all()
 
 
-def check_repeated_load_during_a_late_load(rank, table):
-    """The last finished load of rank 1 has the values of the third load of rank 0."""
-    module, wait_for_agreement = Embedding(table, freeze=False), _RankStatuses._wait_for_agreement
-
-    def delay_write(*arguments):
-        is_current = wait_for_agreement(*arguments)
-        get_store().set("has_agreed", "1")
-        time.sleep(0.2)
-        return is_current
-
-    if rank == 0:
-        load_value(module, 1)
-        load_value(module, 2)
+def check_repeated_load_after_a_put(rank, table):
+    load_value(module := Embedding(table, freeze=False), 1)
     distributed.barrier()
-    if rank == 1:
+    table.put(ALL_IDS, torch.full((100, 4), 2.0))
+    for loading_rank in range(3):
+        distributed.barrier()
+        if rank == loading_rank:
+            expect_timeout(load_value, module, 1)
+        assert module(ALL_IDS).eq(2).all()
+    distributed.barrier()
+    load_value(module, 1)
+    assert module(ALL_IDS).eq(1).all()
+
+
+def check_random_loads(rank, table):
+    """Some ranks omit a load, load other values or are late by about the timeout."""
+    module, generator, expected_value = Embedding(table, freeze=False), random.Random(0), 0
+    get_store().set_timeout(datetime.timedelta(seconds=0.3))
+    for value in range(1, 25):
+        action = generator.choices(["load", "omit", "differ", "delay"], [10, 1, 1, 2], k=3)[rank]
+        time.sleep(0.3 * (action == "delay"))
+        outcome = "refused"
+        try:
+            if action != "omit":
+                load_value(module, value + 0.5 * (action == "differ"))
+                outcome = "loaded"
+        except UnsupportedOperationError as error:
+            outcome = "unknown" if "has not finished" in str(error) else outcome
+        rows, outcomes = module(ALL_IDS), [None] * 3
+        distributed.all_gather_object(outcomes, outcome)
+        if outcome == "refused":
+            assert outcomes == ["refused"] * 3
+            assert rows.eq(expected_value).all()
+        elif outcome == "loaded":
+            assert rows.eq(value).all()
+        expected_value = expected_value if outcome == "refused" else value
+    get_store().set_timeout(datetime.timedelta(seconds=300))
+
+
+def check_loads_of_different_tables(rank, table):
+    other_table = table.client.open_table(f"{table.name}-other")
+    with pytest.raises(UnsupportedOperationError, match="different values"):
+        load_value(Embedding(other_table if rank == 2 else table, freeze=False), 1)
+    assert not any(each.get(ALL_IDS).any() for each in (table, other_table))
+
+
+def check_failed_share(rank, table):
+    module = Embedding(table, freeze=False)
+    with (
+        mock.patch.object(Table, "put", side_effect=NonFiniteError("refused") if rank == 1 else None),
+        pytest.raises(NonFiniteError if rank == 1 else OutcomeUnknownError),
+    ):
         load_value(module, 1)
-        with mock.patch.object(_RankStatuses, "_wait_for_agreement", delay_write):
-            load_value(module, 2)
-        get_store().set("has_written", "1")
-        time.sleep(0.2)
-    if rank < 2:
-        get_store().wait(["has_agreed"])
-        load_value(module, 1)
-        get_store().wait(["has_written"])
-        assert table.get(ALL_IDS).eq(1).all()
+    load_value(module, 2)
+    assert module(ALL_IDS).eq(2).all()
+
+
+def check_queued_write_before_a_load(rank, table):
+    table.client.enqueue_writes([Put(table, ALL_IDS, torch.full((100, 4), 9.0))] * 20 * rank)
+    load_value(module := Embedding(table, freeze=False), 1)
+    distributed.barrier()
+    assert module(ALL_IDS).eq(1).all()
+
+
+def check_round_trip_on_some_ranks(rank, table):
+    """Only rank 0 loads its own entries, which alone would write nothing."""
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, Adagrad(module, process_group=distributed.group.WORLD))
+    saved = (optimizer := Adagrad(module)).state_dict()
+    sums = saved["state"][0]["sum"]
+    optimizer.load_state_dict(saved | {"state": {0: {"step": 0, "sum": sums.clone() if rank else sums}}})
+    assert not table.open_optimizer_state("adagrad").get(ALL_IDS).any()
+
+
+def check_forked_child(rank, table):
+    module = Embedding(table, freeze=False).share_memory()
+    if (process_id := os.fork()) == 0:
+        try:
+            load_value(module, 1)
+        except UnsupportedOperationError as error:
+            os._exit(0 if "forked child" in str(error) else 1)
+        finally:
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
 
 
 def check_independent_trainers(rank, table):
@@ -176,7 +216,8 @@ def check_independent_trainers(rank, table):
     step_all_rows(module, SparseSGD(module, process_group=False))
     distributed.barrier()
     if rank == 1:
-        load_value(module, 1)
+        with declare_load_group(False):
+            load_value(module, 1)
     distributed.barrier()
     assert module(ALL_IDS).eq(1).all()
 
@@ -186,20 +227,22 @@ def check_optimizer_load_on_one_rank(rank, table):
     distributed.barrier()
     if rank == 0:
         state = {"step": 300, "exp_avg": torch.zeros(100, 4), "exp_avg_sq": torch.zeros(100, 4)}
-        optimizer.load_state_dict(optimizer.state_dict() | {"state": {0: state}})
+        with declare_load_group(False):
+            optimizer.load_state_dict(optimizer.state_dict() | {"state": {0: state}})
     with pytest.raises(UnsupportedOperationError, match="optimizers differ"):
         step_all_rows(DistributedDataParallel(module), optimizer)
     assert not table.get(ALL_IDS).any()
 
 
 def check_subgroup(rank, table):
-    """Rank 2 does not use the table."""
-    group, module = distributed.new_group([0, 1]), Embedding(table, freeze=False)
-    if rank < 2:
+    """Rank 0 does not use the table."""
+    group, module = distributed.new_group([1, 2]), Embedding(table, freeze=False)
+    if rank:
         step_all_rows(
             DistributedDataParallel(module, process_group=group), SparseSGD(module, process_group=group)
         )
-        load_value(module, 1)
+        with declare_load_group(group):
+            load_value(module, 1)
         assert module(ALL_IDS).eq(1).all()
 
 
@@ -209,7 +252,8 @@ def check_state_broadcast(rank, table):
     model = torch.nn.Sequential(Embedding(table, freeze=False), Embedding(large_table), torch.nn.Linear(4, 1))
     if rank == 0:
         time.sleep(0.2)
-        load_value(model[0], 7)
+        with declare_load_group(False):
+            load_value(model[0], 7)
     model[2].bias.data.fill_(rank + 1)
     distributed.utils._sync_module_states(model, distributed.group.WORLD, 2**20, 0, set())
     assert model[0](ALL_IDS).eq(7).all()
@@ -246,7 +290,7 @@ def check_slow_writer(rank, table):
 
 
 def check_abandoned_load(rank, table):
-    """Rank 1 sees the load of rank 0, which times out before rank 2 starts."""
+    """Rank 0 has counted rank 1 when it times out, which is before rank 2 starts."""
     (module := Embedding(table, freeze=False))(ALL_IDS)
     distributed.barrier()
     if rank == 2:
@@ -276,9 +320,14 @@ CHECKS = [
     check_slow_reader,
     check_different_loads,
     check_initial_load_on_one_rank,
-    check_different_initial_loads,
     check_late_start,
-    check_repeated_load_during_a_late_load,
+    check_repeated_load_after_a_put,
+    check_random_loads,
+    check_loads_of_different_tables,
+    check_failed_share,
+    check_queued_write_before_a_load,
+    check_round_trip_on_some_ranks,
+    check_forked_child,
     check_late_start_with_references,
     check_independent_trainers,
     check_optimizer_load_on_one_rank,
@@ -300,36 +349,5 @@ def run_checks(rank, tables):
 def test_three_ranks(client, create_table, tmp_path):
     tables = [create_table() for _ in CHECKS]
     client.create_table(f"{tables[CHECKS.index(check_state_broadcast)].name}-large", 2**36, 4)
+    client.create_table(f"{tables[CHECKS.index(check_loads_of_different_tables)].name}-other", 100, 4)
     run_ranks(tmp_path, run_checks, tables, rank_count=3)
-
-
-def load_after_the_other_rank_has_left(rank, table, directory):
-    distributed.init_process_group("gloo", (directory / "rendezvous").as_uri(), rank=rank, world_size=2)
-    (module := Embedding(table, freeze=False))(ALL_IDS)
-    distributed.barrier()
-    if rank == 0:
-        load_value(module, 1)
-    distributed.destroy_process_group()
-
-
-def test_load_does_not_wait_for_a_rank_that_has_left(create_table, tmp_path, monkeypatch):
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    torch.multiprocessing.spawn(load_after_the_other_rank_has_left, (table := create_table(), tmp_path), 2)
-    assert table.get(ALL_IDS).eq(1).all()
-
-
-def repeat_load_after_a_put(rank, table):
-    load_value(module := Embedding(table, freeze=False), 1)
-    distributed.barrier()
-    table.put(ALL_IDS, torch.full((100, 4), 2.0))
-    distributed.barrier()
-    if rank == 0:  # Rank 1 may still be evaluating the rows of the put.
-        get_store().set_timeout(datetime.timedelta(seconds=0.5))
-        with contextlib.suppress(UnsupportedOperationError):
-            load_value(module, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put does not outdate the ranks' last load")
-def test_repeated_load_after_a_put_waits_for_the_other_rank(create_table, tmp_path):
-    run_ranks(tmp_path, repeat_load_after_a_put, table := create_table())
-    assert table.get(ALL_IDS).eq(2).all()
