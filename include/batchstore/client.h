@@ -195,6 +195,11 @@ struct TableSnapshot {
   std::string name;  // Of the snapshot.
 };
 
+struct TableRename {
+  std::string name;
+  std::string new_name;
+};
+
 // Supplies the rows of an import.
 struct RowSource {
   // Copies row `id` into `row`. Called once per row, in no particular order, and more often if
@@ -255,6 +260,10 @@ class Client {
   Status drop_table(const std::string& name) const;
   Status rename_table(const std::string& name, const std::string& new_name,
                       IfExists if_exists = IfExists::kFail) const;
+  // Renames all tables at one instant, or none. A name that one of them gives up is free for another. A
+  // get_many of handles that follow names reads all of its tables from before that instant, or all from
+  // after.
+  Status rename_tables(std::span<const TableRename> renames, IfExists if_exists = IfExists::kFail) const;
 
   // Like Table::create_snapshot and Table::restore_snapshot, for distinct tables of this client. All tables
   // share one instant, and the call takes effect on all or none.

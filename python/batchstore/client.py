@@ -126,12 +126,21 @@ class Client(Connection):
 
     def rename_table(self, name: str, new_name: str, *, replace: bool = False) -> None:
         """With `replace`, a table that has `new_name` is dropped in the same atomic step."""
+        self.rename_tables({check_text("name", name): check_text("new_name", new_name)}, replace=replace)
+
+    def rename_tables(self, new_names: Mapping[str, str], *, replace: bool = False) -> None:
+        """Gives each key's table the value as its name: all at one instant, or none.
+
+        A get_many of handles that follow names reads all of its tables from before that instant, or all from after.
+        """
+        if not isinstance(new_names, Mapping):
+            raise ArgumentTypeError(f"new_names has type {type(new_names).__name__}; expected a mapping")
+        names = [
+            (check_text("a key of new_names", name), check_text(f"new_names[{name!r}]", new_name))
+            for name, new_name in new_names.items()
+        ]
         with report_changes(()):
-            self._get_handles().client.rename_table(
-                check_text("name", name),
-                check_text("new_name", new_name),
-                check_type("replace", replace, bool),
-            )
+            self._get_handles().client.rename_tables(names, check_type("replace", replace, bool))
 
     def list_tables(self) -> list[TableInfo]:
         """Sorted by name."""

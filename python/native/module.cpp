@@ -124,9 +124,12 @@ Table open_table(const Client& client, const std::string& name, bool follows_nam
   }));
 }
 
-void rename_table(const Client& client, const std::string& name, const std::string& new_name, bool replaces) {
+void rename_tables(const Client& client, const std::vector<std::pair<std::string, std::string>>& names,
+                   bool replaces) {
   const IfExists if_exists = replaces ? IfExists::kReplace : IfExists::kFail;
-  check_status(run_interruptibly([=] { return client.rename_table(name, new_name, if_exists); }));
+  std::vector<TableRename> renames;
+  for (const auto& [name, new_name] : names) renames.push_back({name, new_name});
+  check_status(run_interruptibly([=] { return client.rename_tables(renames, if_exists); }));
 }
 
 using SnapshotPairs = std::vector<std::pair<Table, std::string>>;
@@ -267,7 +270,7 @@ void bind_classes(nb::module_& module) {
       .def("create_table", &create_table)
       .def("open_table", &open_table, required, required, required, nullable)
       .def("list_tables", &list_tables)
-      .def("rename_table", &rename_table)
+      .def("rename_tables", &rename_tables)
       .def("drop_table", &drop_table)
       .def("create_snapshots", &create_snapshots)
       .def("restore_snapshots", &restore_snapshots)

@@ -17,9 +17,8 @@ constexpr std::array<const char*, 3> kUnwrittenRowsNames = {"zeros", "random", "
 struct TableArguments {
   ConnectionArguments connection;
   std::string name;
-  std::string new_name;
   std::string pool;
-  std::vector<std::pair<std::string, std::string>> snapshot_names;  // Each with its table's name first.
+  std::vector<std::pair<std::string, std::string>> name_pairs;  // Each with its table's name first.
   bool replaces_existing = false;
   TableOptions options;
   std::string data_type = "float32";
@@ -93,7 +92,7 @@ void run_drop(TableArguments& arguments) {
 
 std::vector<TableSnapshot> open_snapshot_tables(const Client& client, const TableArguments& arguments) {
   std::vector<TableSnapshot> snapshots;
-  for (const auto& [table, snapshot] : arguments.snapshot_names)
+  for (const auto& [table, snapshot] : arguments.name_pairs)
     snapshots.push_back({get_value_or_exit(client.open_table(table)), snapshot});
   return snapshots;
 }
@@ -101,14 +100,14 @@ std::vector<TableSnapshot> open_snapshot_tables(const Client& client, const Tabl
 void run_snapshot(TableArguments& arguments) {
   const Client client = connect_or_exit(arguments.connection);
   get_value_or_exit(client.create_snapshots(open_snapshot_tables(client, arguments)));
-  for (const auto& [table, snapshot] : arguments.snapshot_names)
+  for (const auto& [table, snapshot] : arguments.name_pairs)
     fmt::print("Created snapshot {} of {}\n", snapshot, table);
 }
 
 void run_restore(TableArguments& arguments) {
   const Client client = connect_or_exit(arguments.connection);
   exit_on_error(client.restore_snapshots(open_snapshot_tables(client, arguments)));
-  for (const auto& [table, snapshot] : arguments.snapshot_names)
+  for (const auto& [table, snapshot] : arguments.name_pairs)
     fmt::print("Restored {} from snapshot {}\n", table, snapshot);
 }
 
@@ -120,9 +119,10 @@ void run_resize(TableArguments& arguments) {
 
 void run_rename(TableArguments& arguments) {
   const IfExists if_exists = arguments.replaces_existing ? IfExists::kReplace : IfExists::kFail;
-  exit_on_error(
-      connect_or_exit(arguments.connection).rename_table(arguments.name, arguments.new_name, if_exists));
-  fmt::print("Renamed {} to {}\n", arguments.name, arguments.new_name);
+  std::vector<TableRename> renames;
+  for (const auto& [name, new_name] : arguments.name_pairs) renames.push_back({name, new_name});
+  exit_on_error(connect_or_exit(arguments.connection).rename_tables(renames, if_exists));
+  for (const auto& [name, new_name] : renames) fmt::print("Renamed {} to {}\n", name, new_name);
 }
 
 void add_create_options(CLI::App& command, TableArguments& arguments) {
@@ -160,11 +160,11 @@ void add_table_command(CLI::App& app) {
   CLI::App* create = add_action("create", "Create a table with no row written", run_create);
   CLI::App* drop = add_action("drop", "Delete a table and free its space", run_drop);
   CLI::App* resize = add_action("resize", "Add unwritten rows to a table", run_resize);
-  CLI::App* rename = add_action("rename", "Give a table another name", run_rename);
+  CLI::App* rename = add_action("rename", "Give tables other names, at one instant", run_rename);
   CLI::App* snapshot =
       add_action("snapshot", "Create read-only tables with the current rows of tables", run_snapshot);
   CLI::App* restore = add_action("restore", "Return tables to their newest snapshots", run_restore);
-  for (CLI::App* command : {describe, create, drop, resize, rename}) {
+  for (CLI::App* command : {describe, create, drop, resize}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }
   for (CLI::App* command : {list, describe})
@@ -175,21 +175,24 @@ void add_table_command(CLI::App& app) {
         ->required()
         ->check(make_range_validator(1, kMaxRowCount));
   }
-  for (CLI::App* command : {snapshot, restore}) {
-    const auto set_names = [arguments](const std::vector<std::string>& names) {
+  for (CLI::App* command : {snapshot, restore, rename}) {
+    const bool is_rename = command == rename;
+    const auto set_names = [arguments, is_rename](const std::vector<std::string>& names) {
       if (names.size() % 2 != 0)
-        throw CLI::ValidationError(fmt::format("table '{}' has no snapshot name", names.back()));
+        throw CLI::ValidationError(
+            fmt::format("table '{}' has no {} name", names.back(), is_rename ? "new" : "snapshot"));
       for (size_t index = 0; index < names.size(); index += 2)
-        arguments->snapshot_names.emplace_back(names[index], names[index + 1]);
+        arguments->name_pairs.emplace_back(names[index], names[index + 1]);
     };
     command
         ->add_option_function<std::vector<std::string>>(
-            "names", set_names, "TABLE SNAPSHOT [TABLE SNAPSHOT ...]; all tables share one instant")
+            "names", set_names,
+            fmt::format("TABLE {0} [TABLE {0} ...]; all tables share one instant",
+                        is_rename ? "NEW_NAME" : "SNAPSHOT"))
         ->required();
   }
-  rename->add_option("new_name", arguments->new_name, "Its new name")->required();
   rename->add_flag("--replace", arguments->replaces_existing,
-                   "Atomically drop a table that has the new name");
+                   "Atomically drop the tables that have the new names");
   add_create_options(*create, *arguments);
 }
 

@@ -67,9 +67,9 @@ void CatalogService::refresh_catalog(absl::AnyInvocable<void(const absl::Status&
 
 void CatalogService::handle_request(const CatalogRequest& request, ReplyCallback on_reply) {
   // Only the active groups have applied every acknowledged change of their pool's tables.
-  const bool may_use_cache =
-      is_any_of<ListTables>(request.command) &&
-      environment_.config.coordinators[environment_.index].group < count_active_groups();
+  const GroupId group = environment_.config.coordinators[environment_.index].group;
+  const bool may_use_cache = is_any_of<ListTables>(request.command) && group < count_active_groups() &&
+                             catalog_.get_group_use(group) != GroupUse::kRetired;
   const bool uses_cache = may_use_cache && is_store_stalled_;
   if (!uses_cache && operations_.size() >= kMaxQueuedOperations)
     return on_reply({request.request_id, ReplyCode::kBusy});

@@ -85,7 +85,7 @@ void OperationService::run_step() {
   schedule_step(is_busy ? context_.get_timing().get_retry_delay() : context_.get_timing().heartbeat_interval);
   // Replacing the connections also ends those that a power loss has left half open.
   if (context_.get_time() - links_time_ > 2 * context_.get_timing().get_settle_timeout()) links_.reset();
-  if (is_busy) request_progress();
+  if (is_busy || find_due_release()) request_progress();
   answer_waiters();
 }
 
@@ -133,6 +133,25 @@ void OperationService::record_progress(GroupId group, ProgressReply reply) {
   progress = std::move(reply);
   advance_operations();
   answer_waiters();
+  forget_releases();
+}
+
+std::optional<uint64_t> OperationService::find_due_release() const {
+  const std::vector<PoolRelease>& releases = get_catalog().pool_releases;
+  const auto release = std::ranges::find(releases, pool_, &PoolRelease::pool);
+  if (release == releases.end() || context_.get_time() < next_forget_time_) return std::nullopt;
+  return release->generation;
+}
+
+// Afterwards, a name that has left this pool can be used while the pool is down.
+void OperationService::forget_releases() {
+  const std::optional<uint64_t> oldest_generation = find_due_release();
+  if (!oldest_generation || find_unready_group({&pool_, 1}, *oldest_generation)) return;
+  uint64_t generation = get_catalog().generation;
+  while (const std::optional<GroupId> group = find_unready_group({&pool_, 1}, generation))
+    generation = progress_.at(*group).version.generation;
+  next_forget_time_ = context_.get_time() + context_.get_timing().get_settle_timeout();
+  context_.catalog.submit_command(ForgetReleases{pool_, generation});
 }
 
 bool OperationService::has_own_step(const TableSpec& table) const {
@@ -203,11 +222,11 @@ std::optional<std::string> OperationService::describe_delay(const AwaitChange& c
 std::optional<std::string> OperationService::describe_unreleased_name(
     std::span<const std::string> names) const {
   const ClusterConfig& config = context_.environment.config;
-  const std::vector<ReleasedName>& releases = get_catalog().released_names;
   for (const std::string& name : names) {
-    for (PoolId pool = 0; pool < config.count_pools(); ++pool) {
-      const auto release = std::ranges::find(releases, hash_name_in_pool(name, pool), &ReleasedName::hash);
-      if (release == releases.end() || !find_unready_group({&pool, 1}, release->generation)) continue;
+    const uint64_t name_hash = hash_table_name(name);
+    for (const auto& [hash, generation, pool] : get_catalog().pool_releases) {
+      if ((hash != name_hash && hash != kAnyNameHash) || !find_unready_group({&pool, 1}, generation))
+        continue;
       return fmt::format(
           "pool '{}' is down or cannot reach etcd, and may still serve an earlier table \"{}\"",
           config.get_pool(pool).pool_name, name);

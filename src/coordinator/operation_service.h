@@ -39,6 +39,9 @@ class OperationService {
   std::optional<GroupId> find_unready_group(std::span<const PoolId> pools, uint64_t generation,
                                             TableId table = 0) const;
   void advance_operations();
+  // Returns the generation of this pool's oldest PoolRelease, unless the last removal of any is too recent.
+  std::optional<uint64_t> find_due_release() const;
+  void forget_releases();
   void add_waiter(Waiter waiter);
   // Returns nullopt if the change is complete.
   std::optional<std::string> describe_delay(const AwaitChange& command) const;
@@ -57,6 +60,7 @@ class OperationService {
   std::vector<Waiter> waiters_;
   size_t running_step_count_ = 0;
   Duration sweep_time_ = context_.get_time();
+  Duration next_forget_time_{};
   Duration step_time_ = Duration::max();
   std::unique_ptr<Timer> step_timer_;
   std::shared_ptr<char> lifetime_ = std::make_shared<char>();  // The catalog's callbacks can outlive a term.

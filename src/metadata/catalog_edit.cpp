@@ -3,9 +3,9 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "config/cluster_layout.h"
+#include "metadata/name_releases.h"
 #include "metadata/snapshot_edit.h"
 #include "placement/placement.h"
 #include "placement/state_table.h"
@@ -99,24 +99,52 @@ class CatalogEditor {
     }
     if (command.row_count == table->options.row_count) return {};
     if (has_unsealed_snapshot(*table)) return defer_change(*table);
+    const std::vector<GroupId> groups = list_placement_groups(table->pool);
+    if (groups.empty()) return refuse_placement(table->pool);
     for (TableSpec& other : catalog_.tables) {
-      if (other.id == table->id || other.parent_id == table->id)
-        grow_table(other, command.row_count, config_.list_groups(other.pool, group_count_));
+      if (other.id == table->id || other.parent_id == table->id) grow_table(other, command.row_count, groups);
     }
     return {};
   }
 
-  CatalogReply operator()(const RenameTable& command) {
-    TableSpec* table = find_referenced_table(catalog_, command.table);
-    if (CatalogReply reply = check_named_table(table); reply.code != ReplyCode::kOk) return reply;
-    if (table->name == command.new_name) return {};
-    if (table->name != command.table.name) return refuse_renamed_table(command.table, *table);
-    if (CatalogReply reply = check_new_name(command.new_name, table->options, command.replaces_existing);
-        reply.code != ReplyCode::kOk)
-      return reply;
-    table->name = command.new_name;
-    erase_tables_of_same_name(*table);
+  CatalogReply operator()(const RenameTables& command) {
+    if (CatalogReply reply = check_renames(command); reply.code != ReplyCode::kOk) return reply;
+    std::vector<TableId> renamed_ids;
+    for (const auto& [reference, new_name] : command.renames) {
+      TableSpec& table = *find_referenced_table(catalog_, reference);
+      if (std::exchange(table.name, new_name) != new_name) renamed_ids.push_back(table.id);
+    }
+    for (const TableId id : renamed_ids) erase_tables_of_same_name(*catalog_.find_table(id));
     return {};
+  }
+
+  CatalogReply operator()(const ForgetReleases& command) {
+    std::erase_if(catalog_.pool_releases, [&](const PoolRelease& release) {
+      return release.pool == command.pool && release.generation <= command.generation;
+    });
+    return {};
+  }
+
+  CatalogReply operator()(const SetGroupUse& command) {
+    const GroupId group = command.group;
+    const GroupUse use = catalog_.get_group_use(group);
+    if (group >= group_count_ || command.use > GroupUse::kRetired)
+      return refuse_change(ReplyCode::kInvalidArgument, "group {} is not in use", group);
+    if (use == command.use) return {};
+    if (use == GroupUse::kRetired)
+      return refuse_change(ReplyCode::kInvalidArgument, "group {} is retired, which is final", group);
+    if (command.use == GroupUse::kRetired) {
+      if (use == GroupUse::kOpen)
+        return refuse_change(ReplyCode::kInvalidArgument, "group {} has been opened again", group);
+      for (const TableSpec& table : catalog_.tables) {
+        if (std::ranges::binary_search(table.list_groups(), group))
+          return refuse_change(ReplyCode::kInvalidArgument, "group {} stores table {}", group, table.id);
+      }
+    }
+    catalog_.group_uses.resize(group_count_, GroupUse::kOpen);
+    catalog_.group_uses[group] = command.use;
+    if (std::ranges::count(catalog_.group_uses, GroupUse::kOpen) != 0) return {};
+    return refuse_change(ReplyCode::kInvalidArgument, "group {} is the cluster's last open group", group);
   }
 
   CatalogReply operator()(const AddGroups& command) {
@@ -172,6 +200,46 @@ class CatalogEditor {
                          table.name);
   }
 
+  // Returns the groups of `pool` that take new rows.
+  std::vector<GroupId> list_placement_groups(PoolId pool) const {
+    std::vector<GroupId> groups = config_.list_groups(pool, group_count_);
+    std::erase_if(groups, [&](GroupId group) { return catalog_.get_group_use(group) != GroupUse::kOpen; });
+    return groups;
+  }
+
+  // For a pool without such groups.
+  CatalogReply refuse_placement(PoolId pool) const {
+    const bool is_added =
+        config_.list_groups(pool, group_count_).empty() && !config_.list_groups(pool).empty();
+    return refuse_change(ReplyCode::kInvalidArgument, "pool '{}' {}", config_.get_pool(pool).pool_name,
+                         is_added
+                             ? "is still being added; `cluster expand` or `cluster deploy` completes that"
+                             : "takes no new rows, because `cluster remove-group` has closed its last group");
+  }
+
+  CatalogReply check_renames(const RenameTables& command) {
+    absl::btree_set<std::string> old_names;
+    absl::btree_set<std::string> new_names;
+    for (const auto& [reference, new_name] : command.renames) {
+      const TableSpec* table = find_referenced_table(catalog_, reference);
+      if (CatalogReply reply = check_named_table(table); reply.code != ReplyCode::kOk) return reply;
+      if (table->name != reference.name && table->name != new_name)
+        return refuse_renamed_table(reference, *table);
+      if (!old_names.insert(table->name).second)
+        return refuse_change(ReplyCode::kInvalidArgument, "table \"{}\" is renamed twice", table->name);
+      if (!new_names.insert(new_name).second)
+        return refuse_change(ReplyCode::kInvalidArgument, "two tables would have the name \"{}\"", new_name);
+    }
+    for (const auto& [reference, new_name] : command.renames) {
+      if (old_names.contains(new_name)) continue;
+      const TableOptions& options = find_referenced_table(catalog_, reference)->options;
+      if (CatalogReply reply = check_new_name(new_name, options, command.replaces_existing);
+          reply.code != ReplyCode::kOk)
+        return reply;
+    }
+    return {};
+  }
+
   CatalogReply check_new_name(const std::string& name, const TableOptions& options,
                               bool replaces_existing) const {
     if (const absl::Status status = validate_table(name, options); !status.ok())
@@ -192,12 +260,8 @@ class CatalogEditor {
     const absl::StatusOr<PoolId> pool = find_pool(config_, command.pool_name);
     if (!pool.ok()) return refuse_argument(pool.status());
     const std::string pool_name = config_.get_pool(*pool).pool_name;
-    const std::vector<GroupId> groups = config_.list_groups(*pool, group_count_);
-    if (groups.empty()) {
-      return refuse_change(
-          ReplyCode::kInvalidArgument,
-          "pool '{}' is still being added; `cluster expand` or `cluster deploy` completes that", pool_name);
-    }
+    const std::vector<GroupId> groups = list_placement_groups(*pool);
+    if (groups.empty()) return refuse_placement(*pool);
     std::vector<GroupId> shard_groups = assign_shards(catalog_.next_table_id, groups.size());
     for (GroupId& group : shard_groups) group = groups[group];
     std::erase_if(catalog_.tables, [&](const TableSpec& other) {
@@ -237,41 +301,6 @@ class CatalogEditor {
   uint64_t change_id_;
 };
 
-// Returns the hashes of the names that `catalog` has and `other` lacks. The name of an optimizer's state is
-// its parent and its optimizer.
-absl::btree_set<uint64_t> subtract_names(const Catalog& catalog, const Catalog& other) {
-  const auto hash_name = [](const TableSpec& table) {
-    return hash_bytes(wire::encode(table.name, table.parent_id, table.optimizer));
-  };
-  absl::btree_set<uint64_t> hashes;
-  for (const TableSpec& table : catalog.tables) hashes.insert(hash_name(table));
-  for (const TableSpec& table : other.tables) hashes.erase(hash_name(table));
-  return hashes;
-}
-
-// Returns the hash_name_in_pool of the names that `catalog` publishes in a pool, and `other` does not.
-absl::btree_set<uint64_t> subtract_pool_names(const Catalog& catalog, const Catalog& other) {
-  auto published = std::views::filter([](const TableSpec& table) {
-    return table.parent_id == 0 && is_published(table.state) && !table.is_temporary();
-  });
-  absl::btree_set<uint64_t> hashes;
-  for (const TableSpec& table : catalog.tables | published)
-    hashes.insert(hash_name_in_pool(table.name, table.pool));
-  for (const TableSpec& table : other.tables | published)
-    hashes.erase(hash_name_in_pool(table.name, table.pool));
-  return hashes;
-}
-
-// No request is accepted whose base is older than recent_changes, so older releases are forgotten.
-void record_released_names(const Catalog& previous, const ClusterConfig& config, Catalog& catalog) {
-  absl::btree_set<uint64_t> hashes = subtract_names(previous, catalog);
-  if (config.count_pools() > 1) hashes.merge(subtract_pool_names(previous, catalog));
-  std::erase_if(catalog.released_names, [&](const ReleasedName& name) {
-    return hashes.contains(name.hash) || name.generation + kMaxRecentChangeCount <= catalog.generation;
-  });
-  for (const uint64_t hash : hashes) catalog.released_names.push_back({hash, catalog.generation});
-}
-
 // A request whose sender has given up thus cannot undo its own repetition, or any later change.
 CatalogReply check_changed_entries(const Catalog& previous, const Catalog& catalog,
                                    uint64_t base_generation) {
@@ -282,11 +311,9 @@ CatalogReply check_changed_entries(const Catalog& previous, const Catalog& catal
     BATCHSTORE_PROBE("catalog.overtaken_request");
     return refuse_change(ReplyCode::kVersionMismatch, "another call has changed table \"{}\"", table.name);
   }
-  const absl::btree_set<uint64_t> added_names = subtract_names(catalog, previous);
-  for (const ReleasedName& name : previous.released_names) {
-    if (name.generation > base_generation && added_names.contains(name.hash))
-      return refuse_change(ReplyCode::kVersionMismatch,
-                           "another call has dropped or renamed a table of that name");
+  if (reuses_released_name(previous, catalog, base_generation)) {
+    return refuse_change(ReplyCode::kVersionMismatch,
+                         "another call has dropped or renamed a table of that name");
   }
   return {};
 }
@@ -323,11 +350,13 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
   if (reply.code != ReplyCode::kOk) catalog = previous;
   // A retry that changes nothing is recorded too: its earlier copy could succeed on a later catalog.
   if (catalog.tables == previous.tables && catalog.group_count == previous.group_count &&
-      !(request.is_retry && has_base))
+      catalog.group_uses == previous.group_uses &&
+      catalog.pool_releases.size() == previous.pool_releases.size() && !(request.is_retry && has_base))
     return reply;
   record_abandoned_snapshots(previous, catalog);
   ++catalog.generation;
-  record_released_names(previous, config, catalog);
+  record_released_names(previous, catalog);
+  if (config.count_pools() > 1) record_pool_releases(previous, catalog);
   if (changes.size() >= kMaxRecentChangeCount) changes.erase(changes.begin());
   changes.push_back({request.change_id, reply.code});
   for (TableSpec& table : catalog.tables) {

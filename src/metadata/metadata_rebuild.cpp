@@ -39,6 +39,7 @@ Catalog merge_catalogs(std::span<const LoggedState> groups) {
       }
     }
     tables = std::move(kept);
+    if (catalog.generation > merged.generation) merged.group_uses = catalog.group_uses;
     merged.generation = std::max(merged.generation, catalog.generation);
     merged.group_count = std::max(merged.group_count, catalog.group_count);
     merged.next_table_id = std::max(merged.next_table_id, catalog.next_table_id);
@@ -212,6 +213,9 @@ ClusterMetadata make_metadata(const ClusterConfig& config, std::vector<LoggedSta
   Catalog& catalog = metadata.catalog;
   catalog.generation = std::max(catalog.generation, floor.catalog.generation) + kCounterMargin;
   catalog.rebuild_generation = catalog.generation;
+  // A leader that cannot reach etcd may still serve any name.
+  for (PoolId pool = 0; config.count_pools() > 1 && pool < config.count_pools(); ++pool)
+    catalog.pool_releases.push_back({kAnyNameHash, catalog.generation, pool});
   catalog.next_table_id = std::max(catalog.next_table_id, floor.catalog.next_table_id) + kCounterMargin;
   for (GroupId group = 0; group < groups.size(); ++group) {
     GroupView& view = metadata.views.emplace_back(std::move(groups[group].view));

@@ -89,8 +89,11 @@ struct TableSpec {
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
   // The table's rows are in the groups below this number.
   uint32_t get_group_count() const {
-    const std::vector<GroupId>& groups = extents.empty() ? shard_groups : extents.back().lane_groups;
-    return groups.empty() ? 0 : std::ranges::max(groups) + 1;
+    uint32_t count = shard_groups.empty() ? 0 : std::ranges::max(shard_groups) + 1;
+    for (const TableExtent& extent : extents) {
+      for (const GroupId group : extent.lane_groups) count = std::max(count, group + 1);
+    }
+    return count;
   }
   // Returns the groups that store the rows, in ascending order.
   std::vector<GroupId> list_groups() const {

@@ -28,9 +28,7 @@ uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table) {
   return pool;
 }
 
-uint64_t hash_name_in_pool(const std::string& name, uint32_t pool) {
-  return hash_bytes(wire::encode(name, pool));
-}
+uint64_t hash_table_name(const std::string& name) { return hash_bytes(wire::encode(name)) | 1U; }
 
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
                                                          const std::string& name) {

@@ -28,11 +28,25 @@ struct CatalogChange {
   BATCHSTORE_FIELDS(id, code)
 };
 
-// A name that a drop or rename has removed from the catalog, or that a change has removed from one pool.
+// The hash of a release that replaces many, and so matches every name.
+inline constexpr uint64_t kAnyNameHash = 0;
+
+// A name that a drop or rename has removed from the catalog.
 struct ReleasedName {
   uint64_t hash = 0;
   uint64_t generation = 0;  // Of the last such change.
 };
+
+// A name that has left `pool`, whose groups may still serve its earlier table.
+struct PoolRelease {
+  uint64_t hash = 0;        // See hash_table_name.
+  uint64_t generation = 0;  // Of the last such change.
+  uint32_t pool = 0;
+  BATCHSTORE_FIELDS(hash, generation, pool)
+};
+
+// A group that is being removed is first closed, so that it gets no new rows. It is retired once it has none.
+enum class GroupUse : uint8_t { kOpen, kClosed, kRetired };
 
 // Invariant: a coordinator or server replaces its catalog only by one that descends from it.
 struct Catalog {
@@ -44,7 +58,13 @@ struct Catalog {
       0;  // The groups that new rows may use, or 0 for those that the cluster was created with.
   uint64_t rebuild_generation = 0;           // The changes before this generation may be lost.
   std::vector<ReleasedName> released_names;  // In the generations of recent_changes.
+  std::vector<PoolRelease> pool_releases;    // Each stays until its pool has applied it.
+  std::vector<GroupUse> group_uses;          // By group. The groups past its end are open.
   std::string unknown_fields;
+
+  GroupUse get_group_use(GroupId group) const {
+    return group < group_uses.size() ? group_uses[group] : GroupUse::kOpen;
+  }
 
   // `tables` is sorted by id.
   const TableSpec* find_table(TableId id) const {
@@ -86,8 +106,8 @@ bool has_table(const Catalog& catalog, const TableSpec& table);
 // operation's pools.
 uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table);
 
-// Returns the ReleasedName::hash for the removal of the published table `name` from `pool`.
-uint64_t hash_name_in_pool(const std::string& name, uint32_t pool);
+// Never returns kAnyNameHash.
+uint64_t hash_table_name(const std::string& name);
 
 // Returns why the published table `name` cannot be replaced, if it exists and cannot.
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,

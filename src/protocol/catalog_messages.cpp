@@ -45,7 +45,13 @@ BATCHSTORE_DEFINE_PROTOBUF(DropTable, table)
 
 BATCHSTORE_DEFINE_PROTOBUF(ResizeTable, table, row_count)
 
-BATCHSTORE_DEFINE_PROTOBUF(RenameTable, table, new_name, replaces_existing)
+BATCHSTORE_DEFINE_PROTOBUF(NewTableName, table, new_name)
+
+BATCHSTORE_DEFINE_PROTOBUF(RenameTables, renames, replaces_existing)
+
+BATCHSTORE_DEFINE_PROTOBUF(ForgetReleases, pool, generation)
+
+BATCHSTORE_DEFINE_PROTOBUF(SetGroupUse, group, use, pool)
 
 BATCHSTORE_DEFINE_PROTOBUF(AddGroups, group_count)
 

@@ -16,7 +16,7 @@ struct TableReference {
 
   TableId id = 0;
   uint64_t creation_id = 0;
-  std::string name;  // Only DropTable and RenameTable require that the table still has it.
+  std::string name;  // Only DropTable and RenameTables require that the table still has it.
   uint32_t pool = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableReference);
@@ -65,12 +65,33 @@ struct ResizeTable {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ResizeTable);
 
-struct RenameTable {
+struct NewTableName {
   TableReference table;
   std::string new_name;
+};
+BATCHSTORE_DECLARE_PROTOBUF(NewTableName);
+
+// Renames all tables or none. A name that one of them gives up is free for another.
+struct RenameTables {
+  std::vector<NewTableName> renames;
   bool replaces_existing = false;
 };
-BATCHSTORE_DECLARE_PROTOBUF(RenameTable);
+BATCHSTORE_DECLARE_PROTOBUF(RenameTables);
+
+// All groups of `pool` have applied `generation`, so its PoolRelease entries up to that one are removed.
+struct ForgetReleases {
+  uint32_t pool = 0;
+  uint64_t generation = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(ForgetReleases);
+
+// Only a closed group without tables can be retired, and that is final. One group must stay open.
+struct SetGroupUse {
+  GroupId group = 0;
+  GroupUse use = GroupUse::kOpen;
+  uint32_t pool = 0;  // Of the group.
+};
+BATCHSTORE_DECLARE_PROTOBUF(SetGroupUse);
 
 // Raises Catalog::group_count.
 struct AddGroups {
@@ -144,8 +165,8 @@ BATCHSTORE_DECLARE_PROTOBUF(LeaseStatus);
 // The index is on the wire, so a new command goes last.
 using CatalogCommand =
     std::variant<ListTables, CreateTable, BeginImport, SealImport, CreateOptimizerState, DropTable,
-                 ResizeTable, RenameTable, AddGroups, CreateSnapshots, RestoreSnapshots, AdvanceOperation,
-                 AbandonOperation, AwaitChange, RenewLease>;
+                 ResizeTable, RenameTables, AddGroups, CreateSnapshots, RestoreSnapshots, AdvanceOperation,
+                 AbandonOperation, AwaitChange, RenewLease, ForgetReleases, SetGroupUse>;
 BATCHSTORE_DECLARE_PROTOBUF(CatalogCommand);
 
 template <typename... Commands>
@@ -160,7 +181,7 @@ constexpr bool changes_catalog(const CatalogCommand& command) {
 // A late copy of any other command could change a catalog that its sender has not seen.
 constexpr bool is_idempotent(const CatalogCommand& command) {
   return !changes_catalog(command) ||
-         is_any_of<SealImport, AddGroups, AdvanceOperation, AbandonOperation>(command);
+         is_any_of<SealImport, AddGroups, AdvanceOperation, AbandonOperation, ForgetReleases>(command);
 }
 
 // All copies of a request together take effect at most once, however late they arrive, and change no entry

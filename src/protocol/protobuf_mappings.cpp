@@ -31,7 +31,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, cr
                            released_parts, pool, pool_name)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
-                           rebuild_generation, released_names)
+                           rebuild_generation, released_names, pool_releases, group_uses)
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 

@@ -91,8 +91,8 @@ class StagedRestore {
     status =
         client::update_catalog(client, DropTable{*progress_->get_state().binding->get_spec()}).get_status();
     if (!status.ok()) return status;
-    const RenameTable command{*staging_->get_state().binding->get_spec(), name_,
-                              options_.if_exists == IfExists::kReplace};
+    const RenameTables command{{{*staging_->get_state().binding->get_spec(), name_}},
+                               options_.if_exists == IfExists::kReplace};
     return client::update_catalog(client, command).get_status();
   }
 
@@ -263,10 +263,8 @@ class StagedRestore {
 
   Status wait_for_publication(const CatalogVersion& version) const {
     const client::DeadlineScope deadline_scope(client_.get_options().timeout);
-    // The pool of a table that the staging table has replaced is no longer known.
-    std::vector<PoolId> pools;
-    if (options_.if_exists == IfExists::kFail) pools = {staging_->get_state().binding->get_spec()->pool};
-    Status status = client::wait_for_all_groups(client_.get_state(), version, pools).get_status();
+    const PoolId pool = staging_->get_state().binding->get_spec()->pool;
+    Status status = client::wait_for_all_groups(client_.get_state(), version, {pool}, {name_}).get_status();
     if (status.ok() || status.code == ErrorCode::kCancelled) return status;
     return {ErrorCode::kOutcomeUnknown,
             fmt::format("table '{}' was imported, but that may not have reached all groups: {}", name_,

@@ -1,15 +1,13 @@
 """Catalog changes while one of two groups cannot reach etcd, and so lists an outdated catalog."""
 
-import re
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import batchstore
 import numpy as np
 import pytest
-from support.local_cluster import EXECUTABLE, wait_until
-from support.port_relay import PortRelay
+from support.etcd_partition import relay_etcd_connections
+from support.local_cluster import wait_until
 
 CALL_COUNT = 32  # Each call lists the catalog of a random group.
 
@@ -18,16 +16,8 @@ CALL_COUNT = 32  # Each call lists the catalog of a random group.
 def partitioned_cluster(start_module_cluster):
     """Group 1 knows the initial tables, but neither "new" nor the Adagrad state of "parent"."""
     cluster = start_module_cluster(6, "--code", "simplex3")
-    text = cluster.cluster_file.read_text()
-    port = int(re.search(r"https://127.0.0.1:(\d+)", text)[1])
     with ExitStack() as stack:
-        with PortRelay(("127.0.0.1", 0), ("127.0.0.1", port)) as relay:
-            relayed_file = cluster.cluster_file.with_name("relayed.toml")
-            relayed_file.write_text(text.replace(f"127.0.0.1:{port}", f"127.0.0.1:{relay.get_port()}"))
-            for node in cluster.list_nodes(role="coordinator", group=1):
-                cluster.run_command("stop-node", node["name"])
-                command = [EXECUTABLE, "coordinator", "--cluster", relayed_file, "--name", node["name"]]
-                stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        with relay_etcd_connections(cluster, 1, stack):
             client = stack.enter_context(batchstore.connect(cluster.cluster_file, timeout=120))
             for name in ("old", "kept", "parent", "source", "target"):
                 client.create_table(name, 64, 1)

@@ -78,15 +78,23 @@ Result<CatalogReply> read_current_catalog(const Client::State& client) {
   return client::submit_command(client, DropTable{}, client.options.timeout);
 }
 
-// Returns kNotFound only if the current catalog lacks `name`, and all groups have applied that catalog.
-Result<TableSpec> find_table_to_change(const Client::State& client, const std::string& name) {
+// Returns kNotFound only if the current catalog lacks a name, and all groups have applied that catalog.
+Result<std::vector<TableSpec>> find_tables_to_change(const Client::State& client,
+                                                     const std::vector<std::string>& names) {
   const Result<CatalogReply> listing = read_current_catalog(client);
   if (!listing.ok()) return listing.get_status();
-  Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
-  if (table.ok()) return table;
-  const Status status = wait_for_earlier_change(client, listing->catalog.get_version(),
-                                                fmt::format("table '{}' does not exist", name));
-  return status.ok() ? table.get_status() : status;
+  const Result<std::vector<TableSpec>> published = client::list_published_tables(listing->catalog.tables);
+  std::vector<TableSpec> tables;
+  for (const std::string& name : names) {
+    Result<TableSpec> table = find_table(published, name);
+    if (!table.ok()) {
+      const Status status =
+          wait_for_earlier_change(client, listing->catalog.get_version(), table.get_status().message);
+      return status.ok() ? table.get_status() : status;
+    }
+    tables.push_back(*std::move(table));
+  }
+  return tables;
 }
 
 }  // namespace
@@ -154,19 +162,41 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
   auto incarnation = std::make_shared<client::HandleIncarnation>(
       table->creation_id, options.incarnation.value_or(table->incarnation));
   if (!options.incarnation) incarnation->interval = {start_tick, state_->incarnations.advance_clock()};
-  return make_table(state_, table, nullptr, options.follows_name, std::move(incarnation));
+  Result<Table> handle = make_table(state_, table, nullptr, options.follows_name, std::move(incarnation));
+  handle->get_state().binding->confirm_entry(*tables);
+  return handle;
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
+  const TableRename rename{name, new_name};
+  return rename_tables({&rename, 1}, if_exists);
+}
+
+Status Client::rename_tables(std::span<const TableRename> renames, IfExists if_exists) const {
+  if (renames.empty()) return {};
+  if (renames.size() > kMaxTableCount) {
+    return {ErrorCode::kInvalidArgument,
+            fmt::format("renames has {} entries, but a cluster has at most {} tables", renames.size(),
+                        kMaxTableCount)};
+  }
   const client::DeadlineScope deadline_scope(state_->options.timeout);
-  // The readers of `new_name` must not find the table without its queued writes.
+  // The readers of a new name must not find the table without its queued writes.
   if (Status status = client::wait_for_write_queue(*state_); !status.ok()) return status;
-  const Result<TableSpec> table = find_table_to_change(*state_, name);
-  if (!table.ok()) return table.get_status();
-  if (Status status = client::check_no_queued_error(*state_, *table, "nothing was renamed"); !status.ok())
-    return status;
-  const RenameTable command{*table, new_name, if_exists == IfExists::kReplace};
-  return confirm_refusal(*state_, update_catalog(*state_, command).get_status(), {new_name});
+  std::vector<std::string> names;
+  std::vector<std::string> new_names;
+  for (const auto& [name, new_name] : renames) {
+    names.push_back(name);
+    new_names.push_back(new_name);
+  }
+  const Result<std::vector<TableSpec>> tables = find_tables_to_change(*state_, names);
+  if (!tables.ok()) return tables.get_status();
+  RenameTables command{.replaces_existing = if_exists == IfExists::kReplace};
+  for (const TableSpec& table : *tables) {
+    if (Status status = client::check_no_queued_error(*state_, table, "nothing was renamed"); !status.ok())
+      return status;
+    command.renames.push_back({table, new_names[command.renames.size()]});
+  }
+  return confirm_refusal(*state_, update_catalog(*state_, command).get_status(), new_names);
 }
 
 Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapshot> snapshots) const {
@@ -264,8 +294,8 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 
 Status Client::drop_table(const std::string& name) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
-  const Result<TableSpec> table = find_table_to_change(*state_, name);
-  return table.ok() ? update_catalog(*state_, DropTable{*table}).get_status() : table.get_status();
+  const Result<std::vector<TableSpec>> tables = find_tables_to_change(*state_, {name});
+  return tables.ok() ? update_catalog(*state_, DropTable{tables->front()}).get_status() : tables.get_status();
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {

@@ -185,11 +185,14 @@ void ClientThread::refresh_bindings(const OperationPointer& operation) {
 }
 
 void ClientThread::start_parts(const OperationPointer& operation) {
+  GenerationRange name_generations;
+  for (CallPart& part : operation->request.parts) {
+    if (part.binding) part.spec = part.binding->resolve_name(name_generations);
+  }
+  if (name_generations.is_empty()) return refresh_bindings(operation);
   bool has_new_table = false;
   for (CallPart& part : operation->request.parts) {
-    if (!part.binding) continue;
-    part.spec = part.binding->get_spec();
-    if (part.binding->follows_name())
+    if (part.binding && part.binding->follows_name())
       has_new_table |= std::exchange(part.table, part.spec->id) != part.spec->id;
   }
   if (has_new_table && wait_for_queued_writes(operation)) return;

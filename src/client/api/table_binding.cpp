@@ -16,6 +16,7 @@ TableBinding::TableBinding(const TableSpec& table, const TableSpec* parent, bool
 
 void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
   creation_id_ = table.creation_id;
+  generations_ = {table.generation, table.generation};
   if (follows_name_) table.creation_id = get_named_identity(table);
   if (parent != nullptr) {
     table.name = fmt::format("{}.{}", parent->name, get_optimizer_name(table.optimizer));
@@ -28,6 +29,26 @@ void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
 std::shared_ptr<const TableSpec> TableBinding::get_spec() const {
   const ForkSafeLock lock(mutex_);
   return spec_;
+}
+
+std::shared_ptr<const TableSpec> TableBinding::resolve_name(GenerationRange& generations) const {
+  const ForkSafeLock lock(mutex_);
+  if (follows_name_) generations.intersect_with(generations_);
+  return spec_;
+}
+
+// No entry has changed between its own generation and the latest of `tables`.
+void TableBinding::extend_generations(const std::vector<TableSpec>& tables) {
+  const auto is_entry = [&](const TableSpec& table) {
+    return table.creation_id == creation_id_ && table.generation == generations_.first;
+  };
+  if (std::ranges::none_of(tables, is_entry)) return;
+  for (const TableSpec& table : tables) generations_.last = std::max(generations_.last, table.generation);
+}
+
+void TableBinding::confirm_entry(const std::vector<TableSpec>& tables) {
+  const ForkSafeLock lock(mutex_);
+  extend_generations(tables);
 }
 
 std::shared_ptr<const TableSpec> TableBinding::get_parent() const {
@@ -65,6 +86,7 @@ Status TableBinding::update_entry(const std::vector<TableSpec>& tables,
             fmt::format("table '{}' was replaced by one with rows of {} {}; open it again", spec_->name,
                         options.dimension, get_data_type_name(options.data_type))};
   }
+  extend_generations(tables);
   if (table->creation_id == creation_id_ && table->generation <= spec_->generation) {
     // Concurrent calls can deliver their catalogs out of order. Otherwise a cold copy may have been put back.
     const bool is_unchanged = table->generation == spec_->generation && options == spec_->options &&
@@ -73,6 +95,7 @@ Status TableBinding::update_entry(const std::vector<TableSpec>& tables,
   }
   const auto parent = std::ranges::find(tables, table->parent_id, &TableSpec::id);
   set_entry(*table, parent == tables.end() ? nullptr : &*parent);
+  extend_generations(tables);
   return {};
 }
 

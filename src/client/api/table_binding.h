@@ -6,6 +6,7 @@
 
 #include "batchstore/client.h"
 #include "placement/table_spec.h"
+#include "protocol/generation_range.h"
 
 namespace batchstore::client {
 
@@ -19,6 +20,9 @@ class TableBinding {
 
   // What the core is called with. If the binding follows a name, creation_id is get_named_identity().
   std::shared_ptr<const TableSpec> get_spec() const;
+  // If the binding follows a name, also intersects `generations` with the catalogs in which the name is known
+  // to refer to the result. A lookup may start only if its bindings leave a catalog in that range.
+  std::shared_ptr<const TableSpec> resolve_name(GenerationRange& generations) const;
   std::shared_ptr<const TableSpec> get_parent() const;
   // The reference stays valid as long as the binding.
   const TableInfo& get_info() const;
@@ -28,13 +32,17 @@ class TableBinding {
   // Adopts the entry in the catalog's `tables`. Fails if there is none, or if its rows have another shape.
   // `previous` is get_spec() from before `tables` were requested.
   Status update_entry(const std::vector<TableSpec>& tables, const std::shared_ptr<const TableSpec>& previous);
+  // Records that the catalog with these `tables` has the binding's entry, if it has.
+  void confirm_entry(const std::vector<TableSpec>& tables);
 
  private:
   void set_entry(TableSpec table, const TableSpec* parent);
+  void extend_generations(const std::vector<TableSpec>& tables);
 
   const bool follows_name_;
   mutable std::mutex mutex_;
   uint64_t creation_id_ = 0;
+  GenerationRange generations_;  // Each of these catalogs has the entry.
   std::shared_ptr<const TableSpec> spec_;
   std::shared_ptr<const TableSpec> parent_;
   std::deque<TableInfo> infos_;

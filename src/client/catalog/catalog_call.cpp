@@ -36,6 +36,9 @@ std::vector<PoolId> list_table_pools(const CatalogCommand& command) {
     if constexpr (requires { typed.table.pool; }) pools.insert(typed.table.pool);
     if constexpr (requires { typed.pool; }) pools.insert(typed.pool);
     if constexpr (requires { typed.pools; }) pools.insert(typed.pools.begin(), typed.pools.end());
+    if constexpr (requires { typed.renames; }) {
+      for (const NewTableName& rename : typed.renames) pools.insert(rename.table.pool);
+    }
     if constexpr (requires { typed.snapshots; }) {
       for (const NamedSnapshot& snapshot : typed.snapshots) pools.insert(snapshot.table.pool);
     }
@@ -53,7 +56,9 @@ const CreateTable* find_creation(const CatalogCommand& command) {
 std::vector<std::string> list_published_names(const CatalogCommand& command) {
   std::vector<std::string> names;
   if (const auto* creation = std::get_if<CreateTable>(&command)) names.push_back(creation->name);
-  if (const auto* rename = std::get_if<RenameTable>(&command)) names.push_back(rename->new_name);
+  if (const auto* rename = std::get_if<RenameTables>(&command)) {
+    for (const NewTableName& entry : rename->renames) names.push_back(entry.new_name);
+  }
   if (const auto* creation = std::get_if<CreateSnapshots>(&command)) {
     for (const NamedSnapshot& snapshot : creation->snapshots) names.push_back(snapshot.name);
   }
@@ -66,7 +71,8 @@ absl::Status validate_names(const CatalogCommand& command) {
   const auto check_name = [&](const std::string& name) {
     status.Update(validate_table(name, {.row_count = 1, .dimension = 1}));
   };
-  if (const auto* rename = std::get_if<RenameTable>(&command)) check_name(rename->new_name);
+  if (const auto* rename = std::get_if<RenameTables>(&command))
+    std::ranges::for_each(rename->renames, check_name, &NewTableName::new_name);
   if (const auto* creation = std::get_if<CreateSnapshots>(&command))
     std::ranges::for_each(creation->snapshots, check_name, &NamedSnapshot::name);
   if (const auto* restore = std::get_if<RestoreSnapshots>(&command))
@@ -77,8 +83,7 @@ absl::Status validate_names(const CatalogCommand& command) {
 }  // namespace
 
 CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-                         ResultCallback on_complete, std::vector<PoolId> pools,
-                         std::vector<std::string> names)
+                         ResultCallback on_complete, std::vector<std::string> names)
     : Call([this](Status status) {
         on_result_(status.ok() ? Result<CatalogReply>(std::move(reply_))
                                : Result<CatalogReply>(std::move(status)));
@@ -89,7 +94,6 @@ CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, Cat
       on_result_(std::move(on_complete)),
       pools_(list_table_pools(request_.command)),
       names_(list_published_names(request_.command)) {
-  pools_.insert(pools_.end(), pools.begin(), pools.end());
   names_.insert(names_.end(), names.begin(), names.end());
 }
 
@@ -211,12 +215,6 @@ bool CatalogCall::handle_base(const Catalog& base) {
       return false;
     }
     pools_ = {*pool};
-  }
-  // The request changes no entry that is newer than `base`, so that has the table which it replaces.
-  if (const auto* rename = std::get_if<RenameTable>(&request_.command)) {
-    for (const TableSpec& table : base.tables) {
-      if (table.name == rename->new_name && is_published(table.state)) pools_.push_back(table.pool);
-    }
   }
   request_.base_version = base.get_version();
   return true;

@@ -11,10 +11,9 @@ class CatalogCall final : public Call {
   // After a change that takes several steps, the reply has the catalog from after the last.
   using ResultCallback = absl::AnyInvocable<void(Result<CatalogReply>)>;
 
-  // The call also waits for `pools` and `names`, as AwaitChange does.
+  // The call also waits for `names`, as AwaitChange does.
   CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-              ResultCallback on_complete, std::vector<PoolId> pools = {},
-              std::vector<std::string> names = {});
+              ResultCallback on_complete, std::vector<std::string> names = {});
 
   void on_group_change() override;
 

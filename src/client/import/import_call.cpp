@@ -54,9 +54,9 @@ void ImportCall::submit_command(CatalogCommand command) {
   // An abandonment can find the table published too.
   std::vector<std::string> names;
   if (phase_ >= Phase::kSealing) names = {spec_.name};
-  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete,
-                                                          pools_, std::move(names)),
-                            context_.runtime.get_time() + context_.options.timeout);
+  context_.calls.start_call(
+      std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete, std::move(names)),
+      context_.runtime.get_time() + context_.options.timeout);
 }
 
 void ImportCall::handle_creation(const Result<CatalogReply>& reply) {
@@ -70,10 +70,7 @@ void ImportCall::handle_creation(const Result<CatalogReply>& reply) {
   const std::vector<TableSpec>& tables = reply->catalog.tables;
   const absl::StatusOr<PoolId> pool = find_pool(context_.config, spec_.pool_name);
   if (!pool.ok()) return finish({ErrorCode::kInvalidArgument, std::string(pool.status().message())});
-  pools_ = {*pool};
-  for (const TableSpec& table : tables) {
-    if (table.name == spec_.name && is_published(table.state)) pools_.push_back(table.pool);
-  }
+  spec_.pool = *pool;
   if (part_.index != 0) {
     const auto existing = std::ranges::find(tables, spec_.name, &TableSpec::name);
     if (existing != tables.end() && is_published(existing->state) && !spec_.replaces_existing)
@@ -114,7 +111,7 @@ void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
 }
 
 void ImportCall::join_parts() {
-  LeaderLink& leader = groups_[get_operation_group(context_.config, pools_.front())]->get_leader();
+  LeaderLink& leader = groups_[get_operation_group(context_.config, spec_.pool)]->get_leader();
   parts_ = std::make_unique<ImportParts>(context_, leader, spec_, part_, source_.source_id,
                                          [this](bool has_progressed) {
                                            if (has_progressed) progress_time_ = context_.runtime.get_time();

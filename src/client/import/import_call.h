@@ -57,7 +57,6 @@ class ImportCall final : public Call {
   ClientContext& context_;
   const GroupClients& groups_;
   TableSpec spec_;
-  std::vector<PoolId> pools_;  // That of the table, and that of a table that it replaces.
   RowSource source_;
   SourceHasher hasher_{source_, spec_.options};
   SourceHasher second_hasher_{source_, spec_.options};

@@ -86,12 +86,12 @@ TEST_P(Replacement, HappensOnceAndEndsReadsOfTheOldTableInEveryGroup) {
   RecordedTable& old_table = *table_;
   old_table.may_be_dropped = true;
   RecordedTable& new_table = cluster_->add_table(*create_table("new"));
-  const RenameTable request{new_table.spec, old_table.spec.name, true};
+  const RenameTables request{{{new_table.spec, old_table.spec.name}}, true};
   cluster_->world.events.schedule_after(GetParam() * 1ms, [&] { restart_cluster_after_power_loss(); });
   const Result<Catalog> catalog = run_command(request);
   ASSERT_EQ(catalog.get_status().message, "");
   ASSERT_EQ(catalog->tables.size(), 1U);
-  EXPECT_EQ(catalog->tables[0].name, request.new_name);
+  EXPECT_EQ(catalog->tables[0].name, request.renames[0].new_name);
 
   RecordedTable follower_of_old_name = new_table;
   follower_of_old_name.spec.creation_id = get_named_identity(new_table.spec);

@@ -234,14 +234,14 @@ TEST_F(Operations, AnInterruptedRestoreRefusesTheEarlierIncarnationForGood) {
 }
 
 TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
-  ASSERT_TRUE(run_command(RenameTable{values_, "staging"}).ok());
+  ASSERT_TRUE(run_command(RenameTables{{{values_, "staging"}}}).ok());
   TableSpec staging = values_;
   staging.name = "staging";
   values_.creation_id = get_named_identity(staging);
   EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
   intercept_frames(MessageType::kWriteRequest, FrameAction::kHold);
   const PendingCall write = start_increment(0);
-  ASSERT_TRUE(run_command(RenameTable{staging, "published"}, 1).ok());
+  ASSERT_TRUE(run_command(RenameTables{{{staging, "published"}}}, 1).ok());
   run_for(100ms);
   release_frames();
   EXPECT_NE(wait_for_call(write), ErrorCode::kOk);

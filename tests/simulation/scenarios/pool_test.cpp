@@ -1,6 +1,4 @@
 // Clusters with a coded pool of two groups and a replicated pool.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "simulation/scenarios/catalog_scenario.h"
@@ -109,7 +107,8 @@ TEST_F(Pools, ARenameWaitsForThePoolOfTheTableThatItReplaces) {
   ASSERT_TRUE(create_in_pool("model", 1).ok());
   const TableSpec successor = *create_in_pool("model.new", 0);
   disconnect_from_etcd(kReplicaGroup);
-  EXPECT_EQ(run_command(RenameTable{successor, "model", true}).get_status().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(run_command(RenameTables{{{successor, "model"}}, true}).get_status().code,
+            ErrorCode::kOutcomeUnknown);
 }
 
 // The replicated pool keeps serving the first table of the name, since it learns of none of the changes.
@@ -122,7 +121,7 @@ class NameOfAnotherPool : public Pools {
   }
 
   ErrorCode publish_table(const std::string& staging_name) {
-    return run_command(RenameTable{*create_in_pool(staging_name, 0), "model", true}).get_status().code;
+    return run_command(RenameTables{{{*create_in_pool(staging_name, 0), "model"}}, true}).get_status().code;
   }
 };
 
@@ -139,8 +138,22 @@ TEST_F(NameOfAnotherPool, IsNotReplacedAfterManyOtherChanges) {
   ASSERT_EQ(publish_table("model.1"), ErrorCode::kOutcomeUnknown);
   for (size_t count = 0; count < kMaxRecentChangeCount; count += 2)
     ASSERT_TRUE(run_command(DropTable{*create_in_pool("other", 0)}).ok());
-  // A known issue: the catalog has forgotten the first replacement.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_table("model.2"), ErrorCode::kOutcomeUnknown), "");
+  EXPECT_EQ(publish_table("model.2"), ErrorCode::kOutcomeUnknown);
+  cluster_->world.links.heal_partitions();
+  EXPECT_EQ(publish_table("model.3"), ErrorCode::kOk);
+}
+
+TEST_F(NameOfAnotherPool, IsFreeForANewLeaderOnceTheFailedPoolHadReleasedIt) {
+  cluster_->world.links.heal_partitions();
+  ASSERT_EQ(publish_table("model.1"), ErrorCode::kOk);
+  wait_until(
+      [&] { return std::ranges::count(cluster_->get_catalog().pool_releases, 1U, &PoolRelease::pool) == 0; });
+  cut_pool_power(1);
+  for (size_t index = 0; index < cluster_->config.coordinators.size(); ++index) {
+    if (cluster_->config.coordinators[index].group == 0)
+      cluster_->coordinators[index].restart_with_config(cluster_->config);
+  }
+  EXPECT_EQ(publish_table("model.2"), ErrorCode::kOk);
 }
 
 TEST_F(NameOfAnotherPool, IsNotTakenByACreationAfterAnUnfinishedReplacement) {

@@ -20,7 +20,7 @@ TEST_F(LateRequest, DoesNotRecreateADroppedOrRenamedTable) {
   const CatalogRequest import_request = make_request(BeginImport{make_creation("renamed")});
   const CatalogRequest unrelated = make_request(make_creation("unrelated"));
   apply_command(DropTable{create_table("dropped")});
-  apply_command(RenameTable{create_table("renamed"), "new"});
+  apply_command(RenameTables{{{create_table("renamed"), "new"}}});
   EXPECT_EQ(apply_request(creation), ReplyCode::kVersionMismatch);
   EXPECT_EQ(apply_request(import_request), ReplyCode::kVersionMismatch);
   EXPECT_EQ(apply_request(unrelated), ReplyCode::kOk);
