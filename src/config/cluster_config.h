@@ -85,9 +85,11 @@ struct Limits {
   uint32_t skipped_holder_percent = 50;      // Of f: the most holders that a commit may skip.
   uint64_t checkpoint_log_bytes = 16 << 20;
   uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
+  uint64_t slot_map_bytes = 0;  // Per server; 0 chooses it by the layout.
   uint64_t hot_copy_bytes = 16 << 20;      // Per server; 0 turns hot copies off, for comparisons.
   uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.
   uint32_t open_symbol_files = 512;        // Not in the file: a server derives it from its descriptor limit.
+  uint64_t min_staging_bytes = 256 << 10;  // Not in the file: with fewer retained bytes, folds are logged.
 };
 
 using PoolId = uint32_t;  // Index into ClusterConfig::list_pools().

@@ -83,6 +83,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
   visitor.visit_number("skipped_holder_percent", limits.skipped_holder_percent, {0, 100});
   visitor.visit_number("checkpoint_log_bytes", limits.checkpoint_log_bytes, kByteRange);
   visitor.visit_number("symbol_cache_bytes", limits.symbol_cache_bytes, kByteRange);
+  visitor.visit_number("slot_map_bytes", limits.slot_map_bytes, {0, kByteRange.maximum});
   visitor.visit_number("hot_copy_bytes", limits.hot_copy_bytes, {0, kByteRange.maximum});
   visitor.visit_number("datagram_bytes", limits.datagram_bytes, {0, 65535});
 }

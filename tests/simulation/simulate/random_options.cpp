@@ -44,6 +44,8 @@ Limits draw_limits(Random& random) {
   limits.skipped_holder_percent = random.draw_element({50, 100, 100});
   if (random.draw_boolean(0.7)) limits.checkpoint_log_bytes = random.draw_element({4096, 32768, 262144});
   if (random.draw_boolean(0.7)) limits.symbol_cache_bytes = random.draw_element({0, 1024, 16384});
+  if (random.draw_boolean(0.4)) limits.slot_map_bytes = random.draw_element({1, 1024, 8192});
+  if (random.draw_boolean(0.8)) limits.min_staging_bytes = random.draw_element({0, 0, 2048});
   return limits;
 }
 
@@ -125,7 +127,7 @@ std::string describe_options(const ClusterOptions& options) {
              "remembered_writes "
              "{}, "
              "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
-             "skipped_holder_percent {}",
+             "slot_map_bytes {}, min_staging_bytes {}, skipped_holder_percent {}",
              options.code, config.group_count, options.added_group_count, config.servers.size(),
              config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.zone_count,
              options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms,
@@ -133,7 +135,7 @@ std::string describe_options(const ClusterOptions& options) {
              timing.delta_retention / 1ms, timing.replacement_delay / 1ms, limits.token_burst,
              limits.queued_reads, limits.queued_write_bytes, limits.retained_delta_bytes,
              limits.deduplication_capacity, limits.unstable_commits, limits.remembered_changes,
-             limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.skipped_holder_percent) +
+             limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.slot_map_bytes, limits.min_staging_bytes, limits.skipped_holder_percent) +
          describe_later_pools(options);
 }
 
