@@ -93,7 +93,12 @@ struct TableInfo {
   TableOptions options;
   bool is_snapshot = false;
   std::string pool = "default";  // The pool whose servers store the rows.
+  std::string destination_pool;  // Of a migration in progress. Only Client::list_tables sets it.
 };
+
+// Receives the number of rows that a migration has copied, and their total, which grows with the rows that
+// change meanwhile. Returning false cancels the migration.
+using MigrationProgress = std::function<bool(uint64_t row_count, uint64_t total_row_count)>;
 
 // Each row is linearizable; a call on several rows is not atomic. Row buffers hold ids.size() rows, in the
 // order of `ids`. After a failed read the output is unspecified, except that kUnwrittenRow leaves the
@@ -102,8 +107,8 @@ struct TableInfo {
 class Table {
  public:
   // As of the last time that the handle read the catalog. It does so in resize and refresh_info, and in a
-  // call with an id beyond the row count that it knows. The reference stays valid as long as the table's
-  // handles.
+  // call with an id beyond the row count that it knows or on a table that has migrated. The reference stays
+  // valid as long as the table's handles.
   const TableInfo& get_info() const;
   // Also adopts the table's incarnation.
   Status refresh_info() const;
@@ -144,6 +149,14 @@ class Table {
   // kOutcomeUnknown, the cluster restores all rows or none, and never after a repetition of the call.
   Status restore_snapshot(const std::string& name) const;
   bool is_snapshot() const;
+
+  // Moves the rows and optimizer states onto all groups of `pool`, or of the table's own pool if that is
+  // empty, and returns when those serve them. Every handle keeps working, the rows keep their versions, and
+  // writes pause briefly. The calling thread does the copy, and runs `on_progress`. The call replaces a
+  // migration in progress. After a failure other than kOutcomeUnknown, the table has not moved.
+  Status migrate(const std::string& pool = {}, const MigrationProgress& on_progress = {}) const;
+  // Abandons the table's migration, unless it has none or has already moved. Its caller gets kCancelled.
+  Status cancel_migration() const;
 
   // Returns the state that all trainers of this table share for `optimizer`, and creates it if it is missing.
   // It is a hidden table with one row per row of this one, accepts get and put, and is dropped with this

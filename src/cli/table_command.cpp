@@ -1,10 +1,11 @@
-// batchstore table list, describe, create, resize, rename, snapshot, restore and drop.
+// batchstore table list, describe, create, resize, rename, migrate, snapshot, restore and drop.
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/client_support.h"
+#include "cli/transfer_progress.h"
 #include "config/cluster_config.h"
 #include "protocol/row_values.h"
 
@@ -24,6 +25,7 @@ struct TableArguments {
   std::string data_type = "float32";
   std::string unwritten_rows = "zeros";
   bool prints_json = false;
+  bool cancels_migration = false;
 };
 
 nlohmann::ordered_json describe_table(const TableInfo& table) {
@@ -41,6 +43,7 @@ nlohmann::ordered_json describe_table(const TableInfo& table) {
     description["initial_scale"] = options.initial_scale;
   }
   if (table.is_snapshot) description["is_snapshot"] = true;
+  if (!table.destination_pool.empty()) description["destination_pool"] = table.destination_pool;
   return description;
 }
 
@@ -59,9 +62,11 @@ void run_list(TableArguments& arguments) {
   };
   constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {}{}\n";
   fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", format_pool("POOL"), "NAME");
-  for (const auto& [name, options, is_snapshot, pool] : tables) {
+  for (const auto& [name, options, is_snapshot, pool, destination_pool] : tables) {
+    const std::string migration =
+        destination_pool.empty() ? "" : fmt::format("  (migrating to {})", destination_pool);
     fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
-               format_pool(pool), is_snapshot ? name + "  (snapshot)" : name);
+               format_pool(pool), is_snapshot ? name + "  (snapshot)" : name + migration);
   }
 }
 
@@ -125,6 +130,24 @@ void run_rename(TableArguments& arguments) {
   for (const auto& [name, new_name] : renames) fmt::print("Renamed {} to {}\n", name, new_name);
 }
 
+void run_migrate(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  if (arguments.cancels_migration) {
+    exit_on_error(table.cancel_migration());
+    exit_on_error(table.refresh_info());
+    return fmt::print("{} stays in pool {}\n", arguments.name, table.get_info().pool);
+  }
+  exit_on_error([&] {
+    TransferProgress progress("migrate");
+    const ProgressCallback print_progress = progress.get_callback();
+    // A round that is complete may be followed by another.
+    return table.migrate(arguments.pool, [&](uint64_t row_count, uint64_t total_row_count) {
+      return row_count < total_row_count ? print_progress(row_count, total_row_count) : !is_interrupted();
+    });
+  }());
+  fmt::print("{} is on all groups of pool {}\n", arguments.name, table.get_info().pool);
+}
+
 void add_create_options(CLI::App& command, TableArguments& arguments) {
   command.add_option("--dim", arguments.options.dimension, "Elements per row")->required();
   command.option_defaults()->always_capture_default();
@@ -148,7 +171,7 @@ void add_create_options(CLI::App& command, TableArguments& arguments) {
 void add_table_command(CLI::App& app) {
   auto arguments = std::make_shared<TableArguments>();
   CLI::App& table = *app.add_subcommand(
-      "table", "List, describe, create, resize, rename, snapshot, restore or drop tables");
+      "table", "List, describe, create, resize, rename, migrate, snapshot, restore or drop tables");
   table.require_subcommand(1);
   const auto add_action = [&](const char* name, const char* description, void (*run)(TableArguments&)) {
     CLI::App* command = table.add_subcommand(name, description);
@@ -161,12 +184,18 @@ void add_table_command(CLI::App& app) {
   CLI::App* drop = add_action("drop", "Delete a table and free its space", run_drop);
   CLI::App* resize = add_action("resize", "Add unwritten rows to a table", run_resize);
   CLI::App* rename = add_action("rename", "Give tables other names, at one instant", run_rename);
+  CLI::App* migrate =
+      add_action("migrate", "Move a table to another pool, or onto all groups of its own", run_migrate);
   CLI::App* snapshot =
       add_action("snapshot", "Create read-only tables with the current rows of tables", run_snapshot);
   CLI::App* restore = add_action("restore", "Return tables to their newest snapshots", run_restore);
   for (CLI::App* command : {describe, create, drop, resize}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }
+  migrate->add_option("table", arguments->name, "The table's name")->required();
+  migrate->add_flag("--cancel", arguments->cancels_migration, "Abandon the table's migration in progress")
+      ->excludes(
+          migrate->add_option("--pool", arguments->pool, "The destination; by default the table's own pool"));
   for (CLI::App* command : {list, describe})
     command->add_flag("--json", arguments->prints_json, "Print JSON");
   add_pool_option(*create, arguments->pool);

@@ -8,6 +8,7 @@
 #include "client/export/row_list_call.h"
 #include "client/import/import_call.h"
 #include "client/links/server_router.h"
+#include "client/migration/migration_call.h"
 #include "client/read/decode_call.h"
 #include "client/read/lookup_call.h"
 #include "client/write/write_call.h"
@@ -160,6 +161,13 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
                 .replaces_existing = if_exists == IfExists::kReplace,
                 .pool_name = pool_name},
       std::move(source), part, std::move(on_complete));
+}
+
+CallId ClientCore::migrate_table(const TableSpec& table, const std::string& pool_name,
+                                 MigrationProgress on_progress, StatusCallback on_complete) {
+  return state_->start_call<client::MigrationCall>(Role::kAdministrator, client::CallRegistry::kNoDeadline,
+                                                   *this, table, pool_name, std::move(on_progress),
+                                                   std::move(on_complete));
 }
 
 CallId ClientCore::list_written_rows(const TableSpec& table, const RowListArguments& arguments,

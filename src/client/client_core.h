@@ -88,6 +88,11 @@ class ClientCore final : public PeerReader {
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
                       IfExists if_exists = IfExists::kFail, const std::string& pool_name = {});
 
+  // Moves `table` as Table::migrate does. Fails if it makes no progress for ClientOptions::timeout. To end it
+  // early, return false from `on_progress`: cancel_call leaves its destination until the lease ends.
+  CallId migrate_table(const TableSpec& table, const std::string& pool_name, MigrationProgress on_progress,
+                       StatusCallback on_complete);
+
   // Costs no tokens. `result` must stay valid until `on_complete` runs.
   CallId list_written_rows(const TableSpec& table, const RowListArguments& arguments, RowList& result,
                            Duration deadline, StatusCallback on_complete);

@@ -208,7 +208,9 @@ void Leader::propose_view() {
   if (!monitor_.hears_majority(std::min(timing.lag_timeout, timing.eviction_timeout)) ||
       writer_.get_phase() != ViewWriter::Phase::kIdle)
     return;
-  GroupView view = policy_.choose_view(monitor_.make_membership_input());
+  MembershipInput input = monitor_.make_membership_input();
+  input.min_epoch = get_min_epoch(context_.catalog.get_catalog(), group_.config.own_pool);
+  GroupView view = policy_.choose_view(input);
   full_disks_ = monitor_.find_full_members() & view.get_active_positions();
   group_.recovery.set_full_disks(full_disks_);
   update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);

@@ -6,8 +6,24 @@ namespace {
 constexpr Duration kDropRetryInterval = std::chrono::seconds(1);
 
 Duration get_lease_duration(const TableSpec& table) {
-  return is_published(table.state) ? std::chrono::milliseconds(table.lease_milliseconds)
-                                   : kOperationLeaseDuration;
+  return is_published(table.state) || table.migration_role == MigrationRole::kPausingSnapshot
+             ? std::chrono::milliseconds(table.lease_milliseconds)
+             : kOperationLeaseDuration;
+}
+
+bool has_lease(const Catalog& catalog, const TableSpec& table) {
+  if (table.parent_id != 0) return false;
+  switch (table.migration_role) {
+    case MigrationRole::kSnapshot:  // It is dropped with the destination, or with the moved table.
+    case MigrationRole::kSwitching:
+      return false;
+    case MigrationRole::kMoved:
+      return std::ranges::none_of(catalog.tables, [&](const TableSpec& other) {
+        return other.source_id == table.id && other.migration_role == MigrationRole::kNone;  // An export's.
+      });
+    default:
+      return !is_published(table.state) || table.is_temporary();
+  }
 }
 
 }  // namespace
@@ -64,8 +80,7 @@ std::vector<CatalogCommand> LeaseRegistry::advance_time(const Catalog& catalog, 
   std::map<TableId, Lease> previous = std::exchange(leases_, {});
   std::vector<CatalogCommand> commands;
   for (const TableSpec& table : catalog.tables) {
-    if (table.parent_id != 0 || (is_published(table.state) && !table.is_temporary())) continue;
-    if (find_operation_pool(catalog, table) != pool_) continue;
+    if (!has_lease(catalog, table) || find_operation_pool(catalog, table) != pool_) continue;
     const auto entry = previous.find(table.id);
     Lease& lease = leases_[table.id] =
         entry == previous.end() ? Lease{get_lease_duration(table)} : std::move(entry->second);

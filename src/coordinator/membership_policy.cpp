@@ -44,7 +44,7 @@ void MembershipPolicy::set_drained(ServerId server, bool is_drained) {
 
 GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   GroupView view = group_.view;
-  ++view.epoch;
+  view.epoch = std::max(view.epoch + 1, input.min_epoch);
   view.drained = drained_;
   backlogged_ = backlog_detector_.find_blocking_members(input.now);
   demote_old_disks(view);

@@ -13,6 +13,7 @@ struct MembershipInput {
   PositionSet full_outliers;  // Their disks are full, unlike most. They are evicted if that is possible.
   PositionSet cut_off;        // Their link to an in-sync member has failed, so they are not promoted.
   std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
+  Epoch min_epoch = 0;                  // See get_min_epoch.
 };
 
 class MembershipPolicy {

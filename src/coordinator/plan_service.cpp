@@ -45,8 +45,8 @@ ReplyCode PlanService::check_table(const PlanTable& table) {
       context_.catalog.refresh_if_idle();
       return ReplyCode::kRetry;
     }
-    return creation_id == 0 || has_identity(entry->spec, creation_id) ? ReplyCode::kOk
-                                                                      : ReplyCode::kUnknownTable;
+    const bool is_current = has_identity(entry->spec, creation_id) && !entry->spec.has_moved();
+    return creation_id == 0 || is_current ? ReplyCode::kOk : ReplyCode::kUnknownTable;
   }
   const ReplyCode code = group_.tables.get_missing_table_code(id);
   if (code == ReplyCode::kRetry) context_.catalog.refresh_if_idle();

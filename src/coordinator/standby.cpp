@@ -335,7 +335,8 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   view.address_revision = config_.address_revision;
   view.address_hash = address_hash_;
   view.read_budget = config_.read_budget;
-  view.term = ++view.epoch;
+  view.epoch = std::max(view.epoch + 1, get_min_epoch(context_.catalog.get_catalog(), config_.own_pool));
+  view.term = view.epoch;
   const uint64_t previous_leader_id =
       std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
   if (!has_heard_leader(view)) {

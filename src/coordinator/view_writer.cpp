@@ -11,7 +11,7 @@ Duration ViewWriter::get_blocked_duration() const {
 }
 
 void ViewWriter::write_view(GroupView view) {
-  BATCHSTORE_CHECK(phase_ == Phase::kIdle && view.epoch == proposal_.view.epoch + 1);
+  BATCHSTORE_CHECK(phase_ == Phase::kIdle && view.epoch > proposal_.view.epoch);
   proposal_ = make_proposal(context_, std::move(view));
   has_lost_view_ = false;
   proposal_time_ = context_.get_time();

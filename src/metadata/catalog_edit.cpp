@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/cluster_layout.h"
+#include "metadata/migration_edit.h"
 #include "metadata/name_releases.h"
 #include "metadata/snapshot_edit.h"
 #include "placement/placement.h"
@@ -33,8 +34,26 @@ class CatalogEditor {
   CatalogReply operator()(const BeginImport& command) {
     return create_table(command.table, TableState::kImporting, command.replaces_existing);
   }
-  CatalogReply operator()(const CreateSnapshots& command) { return create_snapshots(catalog_, command); }
+  CatalogReply operator()(const CreateSnapshots& command) {
+    const CatalogReply reply = check_migration_round(catalog_, command);
+    return reply.code == ReplyCode::kOk ? create_snapshots(catalog_, command) : reply;
+  }
+  CatalogReply operator()(const ContinueMigration& command) { return continue_migration(catalog_, command); }
+  CatalogReply operator()(const SealMigration& command) { return seal_migration(catalog_, command); }
   CatalogReply operator()(const RestoreSnapshots& command) { return restore_snapshots(catalog_, command); }
+
+  CatalogReply operator()(const BeginMigration& command) {
+    const TableSpec* table = find_referenced_table(catalog_, command.table);
+    if (table != nullptr && table->parent_id != 0)
+      return refuse_change(ReplyCode::kInvalidArgument, "an optimizer state moves with its table");
+    if (CatalogReply reply = check_named_table(table); reply.code != ReplyCode::kOk) return reply;
+    const absl::StatusOr<PoolId> pool =
+        command.pool_name.empty() ? table->pool : find_pool(config_, command.pool_name);
+    if (!pool.ok()) return refuse_argument(pool.status());
+    const MigrationTarget target{*pool, get_stored_pool_name(*pool), list_placement_groups(*pool)};
+    if (target.groups.empty()) return refuse_placement(*pool);
+    return begin_migration(catalog_, TableSpec(*table), target, command.creation_id);
+  }
 
   CatalogReply operator()(const RenewLease& command) {
     const auto snapshot = std::ranges::find(catalog_.tables, command.snapshot, &TableSpec::id);
@@ -83,6 +102,9 @@ class CatalogEditor {
     const TableSpec* table = find_referenced_table(catalog_, command.table);
     if (table == nullptr) return {};
     if (table->name != command.table.name) return refuse_renamed_table(command.table, *table);
+    if (table->migration_role == MigrationRole::kSnapshot)
+      return refuse_change(ReplyCode::kInvalidArgument, "snapshot \"{}\" belongs to a migration",
+                           table->name);
     erase_table(catalog_, table->id);
     return {};
   }
@@ -153,6 +175,7 @@ class CatalogEditor {
   }
 
   CatalogReply operator()(const AdvanceOperation& command) {
+    if (advance_migration(catalog_, command.generation)) return {};
     for (TableSpec& table : catalog_.tables) {
       if (table.get_pending_generation() != command.generation) continue;
       table.restore_source_id = 0;
@@ -207,6 +230,11 @@ class CatalogEditor {
     return groups;
   }
 
+  std::string get_stored_pool_name(PoolId pool) const {
+    const std::string name = config_.get_pool(pool).pool_name;
+    return name == kDefaultPoolName ? "" : name;
+  }
+
   // For a pool without such groups.
   CatalogReply refuse_placement(PoolId pool) const {
     const bool is_added =
@@ -259,7 +287,6 @@ class CatalogEditor {
       return reply;
     const absl::StatusOr<PoolId> pool = find_pool(config_, command.pool_name);
     if (!pool.ok()) return refuse_argument(pool.status());
-    const std::string pool_name = config_.get_pool(*pool).pool_name;
     const std::vector<GroupId> groups = list_placement_groups(*pool);
     if (groups.empty()) return refuse_placement(*pool);
     std::vector<GroupId> shard_groups = assign_shards(catalog_.next_table_id, groups.size());
@@ -274,7 +301,7 @@ class CatalogEditor {
                       .creation_id = command.creation_id,
                       .replaces_existing = replaces_existing,
                       .pool = *pool,
-                      .pool_name = pool_name == kDefaultPoolName ? "" : pool_name});
+                      .pool_name = get_stored_pool_name(*pool)});
   }
 
   CatalogReply add_table(TableSpec table) {
@@ -342,9 +369,14 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
     return {.code = ReplyCode::kHistoryTooShort};
   }
   const Catalog previous = catalog;
+  CatalogCommand command = request.command;
+  // The client must read the catalog again, so that it waits for the table's new pool.
   CatalogReply reply =
-      std::visit(CatalogEditor(catalog, config, group_count, request.change_id), request.command);
+      follow_migrations(catalog, command)
+          ? refuse_change(ReplyCode::kVersionMismatch, "the table has just migrated")
+          : std::visit(CatalogEditor(catalog, config, group_count, request.change_id), command);
   if (reply.code == ReplyCode::kOk) reply = check_snapshot_references(previous, catalog);
+  if (reply.code == ReplyCode::kOk) abandon_broken_migrations(previous, catalog);
   if (reply.code == ReplyCode::kOk && has_base)
     reply = check_changed_entries(previous, catalog, request.base_version.generation);
   if (reply.code != ReplyCode::kOk) catalog = previous;

@@ -47,11 +47,11 @@ CatalogReply check_new_snapshot(const Catalog& catalog, const TableSpec& table, 
   return table.restore_source_id == 0 ? CatalogReply{} : refuse_during_restore(catalog, table);
 }
 
-CatalogReply create_snapshot(Catalog& catalog, const NamedSnapshot& request, uint32_t lease_milliseconds) {
+CatalogReply create_snapshot(Catalog& catalog, const NamedSnapshot& request, const CreateSnapshots& command) {
   const TableSpec* table = find_referenced_table(catalog, request.table);
   if (table == nullptr || !is_published(table->state))
     return refuse_change(ReplyCode::kUnknownTable, "the table of snapshot \"{}\" was dropped", request.name);
-  if (CatalogReply reply = check_new_snapshot(catalog, *table, request.name, lease_milliseconds != 0);
+  if (CatalogReply reply = check_new_snapshot(catalog, *table, request.name, command.lease_milliseconds != 0);
       reply.code != ReplyCode::kOk)
     return reply;
   std::vector<TableSpec> snapshots;
@@ -67,10 +67,15 @@ CatalogReply create_snapshot(Catalog& catalog, const NamedSnapshot& request, uin
     snapshot.placement_id = snapshot.get_placement_id();
     snapshot.source_id = std::exchange(snapshot.id, catalog.next_table_id++);
     snapshot.state = TableState::kCutting;
+    snapshot.origin_id = 0;
+    snapshot.migration_peer = command.migration_destination;
+    if (command.migration_destination != 0)
+      snapshot.migration_role =
+          command.pauses_writes ? MigrationRole::kPausingSnapshot : MigrationRole::kSnapshot;
     if (snapshot.parent_id == 0) {
       snapshot.name = request.name;
       snapshot.creation_id = request.creation_id;
-      snapshot.lease_milliseconds = lease_milliseconds;
+      snapshot.lease_milliseconds = command.lease_milliseconds;
     } else {
       snapshot.parent_id = snapshots.front().id;
       snapshot.creation_id = mix_bits(request.creation_id + snapshot.id) | 1U;
@@ -157,7 +162,7 @@ void erase_table(Catalog& catalog, TableId id) {
 CatalogReply create_snapshots(Catalog& catalog, const CreateSnapshots& command) {
   CatalogReply reply = check_distinct(command.snapshots);
   for (const NamedSnapshot& snapshot : command.snapshots) {
-    if (reply.code == ReplyCode::kOk) reply = create_snapshot(catalog, snapshot, command.lease_milliseconds);
+    if (reply.code == ReplyCode::kOk) reply = create_snapshot(catalog, snapshot, command);
   }
   return reply;
 }

@@ -1,4 +1,4 @@
-// Which tables a snapshot or a restore pauses in one group.
+// Which tables a snapshot, a restore or a migration pauses in one group.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -17,7 +17,7 @@ namespace batchstore {
 enum class TableState : uint8_t {
   kCreated,    // Started with no row written.
   kImporting,  // Invisible to readers and writers.
-  kImported,   // Started with every row at kImportedVersion.
+  kImported,   // Started with every row at kImportedVersion, or with the rows of a migration.
   // Between kImporting and kImported: all symbols are sent. Nodes treat it as imported, so it limits
   // evictions, but clients do not see it until every group has confirmed that it is durable.
   kSealed,
@@ -33,6 +33,17 @@ constexpr bool is_published(TableState state) {
 constexpr bool has_imported_rows(TableState state) {
   return state == TableState::kSealed || state == TableState::kImported;
 }
+
+// An entry's part in a migration, and what TableSpec::migration_peer then names. See docs/migration.md.
+enum class MigrationRole : uint8_t {
+  kNone,
+  kDestination,      // The unpublished copy of the peer. It has no name.
+  kSnapshot,         // Records which rows change after a round's start. The peer is the destination table.
+  kPausingSnapshot,  // Likewise, but its table takes no writes.
+  // The peer has replaced this table, and takes no writes until all groups of this one have learned that.
+  kSwitching,
+  kMoved,  // Follows kSwitching. The table only answers the retries of earlier writes, until its lease ends.
+};
 
 // Rows that were added to a table, up to the next extent's. A table gains one whenever it grows into a new
 // set of groups.
@@ -72,15 +83,28 @@ struct TableSpec {
   std::vector<uint32_t> released_parts;  // The parts of a temporary snapshot's export that have ended.
   uint32_t pool = 0;                     // The index of the pool whose groups store the rows.
   std::string pool_name;                 // Of that pool. Empty for "default".
+  MigrationRole migration_role = MigrationRole::kNone;
+  TableId migration_peer = 0;
+  // These are 0 unless a migration has copied the rows, which keep their versions.
+  uint64_t origin_id = 0;  // The creation_id before the first migration.
+  Epoch min_epoch = 0;     // Above the epochs of those versions. No view with this entry has a lower one.
+  uint64_t imported_row_count = 0;  // The source's count_imported_rows().
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
   bool is_snapshot() const { return source_id != 0; }
   bool is_temporary() const { return lease_milliseconds != 0; }
+  bool has_moved() const { return migration_role >= MigrationRole::kSwitching; }
+  // Identifies the table to its users, across migrations. Returns 0 for an entry that has moved.
+  uint64_t get_origin_id() const {
+    if (has_moved()) return 0;
+    return origin_id != 0 ? origin_id : creation_id;
+  }
   // If the cluster has a step to take on this table, returns the generation of the last one. It identifies
   // the operation, all of whose tables advance together.
   std::optional<uint64_t> get_pending_generation() const {
     if (restore_source_id != 0) return incarnation;
+    if (migration_role == MigrationRole::kSwitching) return generation;
     if (is_published(state) || state == TableState::kImporting) return std::nullopt;
     return generation;
   }
@@ -106,7 +130,12 @@ struct TableSpec {
   uint64_t get_base_row_count() const {
     return extents.empty() ? options.row_count : extents.front().first_row;
   }
-  bool is_imported_row(uint64_t row) const { return has_imported_rows(state) && row < get_base_row_count(); }
+  // The rows below this number have been written by an import.
+  uint64_t count_imported_rows() const {
+    if (!has_imported_rows(state)) return 0;
+    return min_epoch != 0 ? imported_row_count : get_base_row_count();
+  }
+  bool is_imported_row(uint64_t row) const { return row < count_imported_rows(); }
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
 BATCHSTORE_DECLARE_PROTOBUF(TableSpec);

@@ -13,6 +13,8 @@ inline constexpr size_t kMaxRecentChangeCount = 256;
 
 // How long the client of an unpublished table may take to find a new leader.
 inline constexpr Duration kOperationLeaseDuration = std::chrono::seconds(30);
+// The lease of a migration's pause, which ends it if the migration's client has failed.
+inline constexpr Duration kMaxMigrationPause = std::chrono::seconds(3);
 
 // Identifies one catalog among those of equal generation, which arise if etcd goes back to an earlier state.
 struct CatalogVersion {
@@ -108,6 +110,15 @@ uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table);
 
 // Never returns kAnyNameHash.
 uint64_t hash_table_name(const std::string& name);
+
+// Each returns nullptr if `tables` has none: the published entry with this get_origin_id(), the destination
+// of a migration of the table `id`, and a snapshot of that table that is not temporary.
+const TableSpec* find_current_entry(std::span<const TableSpec> tables, uint64_t origin_id);
+const TableSpec* find_destination(std::span<const TableSpec> tables, TableId id);
+const TableSpec* find_named_snapshot(std::span<const TableSpec> tables, TableId id);
+
+// Returns the lowest epoch of a view of `pool` with this catalog.
+Epoch get_min_epoch(const Catalog& catalog, uint32_t pool);
 
 // Returns why the published table `name` cannot be replaced, if it exists and cannot.
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,

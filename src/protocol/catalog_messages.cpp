@@ -18,6 +18,27 @@ bool decode_alternative(uint32_t index, Bytes arguments, CatalogCommand& command
 
 }  // namespace
 
+bool follow_migrations(const Catalog& catalog, CatalogCommand& command) {
+  bool has_moved = false;
+  const auto follow_table = [&](TableReference& reference) {
+    const TableSpec* table = find_current_entry(catalog.tables, reference.origin_id);
+    if (table == nullptr || table->id == reference.id) return;
+    std::string name = std::move(reference.name);
+    reference = *table;
+    reference.name = std::move(name);
+    has_moved = true;
+  };
+  const auto follow_tables = [&](auto& typed) {
+    if constexpr (requires { typed.table.origin_id; }) follow_table(typed.table);
+    if constexpr (requires { typed.renames; })
+      std::ranges::for_each(typed.renames, follow_table, &NewTableName::table);
+    if constexpr (requires { typed.snapshots; })
+      std::ranges::for_each(typed.snapshots, follow_table, &NamedSnapshot::table);
+  };
+  std::visit(follow_tables, command);
+  return has_moved;
+}
+
 void copy_to_protobuf(const CatalogCommand& value, proto::CatalogCommand& message) {
   message.set_index(static_cast<uint32_t>(value.index()));
   std::visit(
@@ -31,7 +52,7 @@ bool move_from_protobuf(proto::CatalogCommand& message, CatalogCommand& value) {
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 
-BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name, pool)
+BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name, pool, origin_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(CreateTable, name, options, creation_id, pool_name)
 
@@ -57,7 +78,8 @@ BATCHSTORE_DEFINE_PROTOBUF(AddGroups, group_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(NamedSnapshot, table, name, creation_id)
 
-BATCHSTORE_DEFINE_PROTOBUF(CreateSnapshots, snapshots, lease_milliseconds)
+BATCHSTORE_DEFINE_PROTOBUF(CreateSnapshots, snapshots, lease_milliseconds, migration_destination,
+                           pauses_writes)
 
 BATCHSTORE_DEFINE_PROTOBUF(RestoreSnapshots, snapshots)
 
@@ -70,6 +92,12 @@ BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids, pools, names)
 BATCHSTORE_DEFINE_PROTOBUF(RenewLease, table, snapshot, part, has_all_parts, is_released, pool)
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaseStatus, snapshot, missing_part, has_all_parts)
+
+BATCHSTORE_DEFINE_PROTOBUF(BeginMigration, table, pool_name, creation_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(ContinueMigration, table, destination, snapshot)
+
+BATCHSTORE_DEFINE_PROTOBUF(SealMigration, table, snapshot, min_epoch)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, command, change_id, base_version, is_retry)
 

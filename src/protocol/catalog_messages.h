@@ -12,12 +12,17 @@ BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
 struct TableReference {
   TableReference() = default;
   TableReference(const TableSpec& table)  // NOLINT(google-explicit-constructor)
-      : id(table.id), creation_id(table.creation_id), name(table.name), pool(table.pool) {}
+      : id(table.id),
+        creation_id(table.creation_id),
+        name(table.name),
+        pool(table.pool),
+        origin_id(table.get_origin_id()) {}
 
   TableId id = 0;
   uint64_t creation_id = 0;
   std::string name;  // Only DropTable and RenameTables require that the table still has it.
   uint32_t pool = 0;
+  uint64_t origin_id = 0;  // Finds the table after a migration.
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableReference);
 
@@ -110,7 +115,10 @@ BATCHSTORE_DECLARE_PROTOBUF(NamedSnapshot);
 // change_id, so that Catalog::recent_changes tells an abandoned snapshot from one that was dropped later.
 struct CreateSnapshots {
   std::vector<NamedSnapshot> snapshots;
-  uint32_t lease_milliseconds = 0;  // See TableSpec.
+  uint32_t lease_milliseconds = 0;    // See TableSpec.
+  TableId migration_destination = 0;  // Nonzero for the one snapshot that starts a round of that migration.
+  bool pauses_writes =
+      false;  // For such a snapshot: until ContinueMigration, the switch or the end of its lease.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CreateSnapshots);
 
@@ -162,11 +170,39 @@ struct LeaseStatus {
 };
 BATCHSTORE_DECLARE_PROTOBUF(LeaseStatus);
 
+// Adds an unpublished destination for the table and its optimizer states, and abandons an earlier one. Is
+// refused with kAlreadyExists if the table is on all groups of that pool, and on no others.
+struct BeginMigration {
+  TableReference table;
+  std::string pool_name;  // Empty for the table's own.
+  uint64_t creation_id = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(BeginMigration);
+
+// Ends the pause of a migration of `table`. Of its rounds' snapshots only `snapshot` stays, or if that is
+// gone, those that do not pause.
+struct ContinueMigration {
+  TableReference table;
+  TableId destination = 0;
+  TableId snapshot = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(ContinueMigration);
+
+// The destination `table` has all rows as of the pause of `snapshot`. The cluster switches once it is
+// durable.
+struct SealMigration {
+  TableReference table;
+  TableId snapshot = 0;
+  Epoch min_epoch = 0;  // See TableSpec.
+};
+BATCHSTORE_DECLARE_PROTOBUF(SealMigration);
+
 // The index is on the wire, so a new command goes last.
 using CatalogCommand =
     std::variant<ListTables, CreateTable, BeginImport, SealImport, CreateOptimizerState, DropTable,
                  ResizeTable, RenameTables, AddGroups, CreateSnapshots, RestoreSnapshots, AdvanceOperation,
-                 AbandonOperation, AwaitChange, RenewLease, ForgetReleases, SetGroupUse>;
+                 AbandonOperation, AwaitChange, RenewLease, ForgetReleases, SetGroupUse, BeginMigration,
+                 ContinueMigration, SealMigration>;
 BATCHSTORE_DECLARE_PROTOBUF(CatalogCommand);
 
 template <typename... Commands>
@@ -181,8 +217,13 @@ constexpr bool changes_catalog(const CatalogCommand& command) {
 // A late copy of any other command could change a catalog that its sender has not seen.
 constexpr bool is_idempotent(const CatalogCommand& command) {
   return !changes_catalog(command) ||
-         is_any_of<SealImport, AddGroups, AdvanceOperation, AbandonOperation, ForgetReleases>(command);
+         is_any_of<SealImport, AddGroups, AdvanceOperation, AbandonOperation, ForgetReleases, SealMigration>(
+             command);
 }
+
+// Gives each TableReference of `command` whose table has migrated the entry that `catalog` has for it now.
+// Returns whether there was one.
+bool follow_migrations(const Catalog& catalog, CatalogCommand& command);
 
 // All copies of a request together take effect at most once, however late they arrive, and change no entry
 // that is newer than base_version.

@@ -28,7 +28,8 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
                            restore_source_id, incarnation, superseded_incarnation, lease_milliseconds,
-                           released_parts, pool, pool_name)
+                           released_parts, pool, pool_name, migration_role, migration_peer, origin_id,
+                           min_epoch, imported_row_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
                            rebuild_generation, released_names, pool_releases, group_uses)

@@ -62,9 +62,9 @@ struct RelayedWriteRequest {
 };
 
 // An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk settles all
-// attempts, and so does kVersionMismatch if the expected version cannot return; kUnwrittenRow and kNonFinite
-// do not, since a delayed attempt can find another value. After kHistoryTooShort the client retries with a
-// newer `since` if no attempt is in doubt, and reports an unknown outcome otherwise.
+// attempts, and so do kTableMoved, and kVersionMismatch if the expected version cannot return; kUnwrittenRow
+// and kNonFinite do not, since a delayed attempt can find another value. After kHistoryTooShort the client
+// retries with a newer `since` if no attempt is in doubt, and reports an unknown outcome otherwise.
 struct WriteResult {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;
@@ -94,12 +94,14 @@ struct ImportRequest {
   TableId table = 0;
   Position position = 0;
   std::vector<Run> runs;
-  Bytes symbols;  // For each stripe, the XOR of its row records at kImportedVersion; unused slots are zero.
+  // For each stripe, the XOR of its row records at kImportedVersion; unused slots are zero. The destination
+  // of a migration gets symbols in their stored form instead, which replace earlier ones.
+  Bytes symbols;
   uint64_t symbols_hash = 0;  // hash_bytes(symbols).
   // Set by part 0 after all parts are sent. The server answers kOk once the table is durable, provided that
   // it stores total_stripe_count symbols of it.
   bool is_last = false;
-  uint64_t total_stripe_count = 0;
+  uint64_t total_stripe_count = 0;  // A migration's first request has its estimate, for the space check.
   BATCHSTORE_FIELDS(table, position, runs, symbols_hash, is_last, total_stripe_count, symbols)
 };
 

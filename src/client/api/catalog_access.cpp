@@ -26,8 +26,16 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const
   return list_published_tables(std::move(reply->catalog.tables));
 }
 
+Result<CatalogReply> refresh_binding(const Client::State& client, TableBinding& binding) {
+  const std::shared_ptr<const TableSpec> previous = binding.get_spec();
+  Result<CatalogReply> reply = submit_command(client, ListTables{}, client.options.timeout);
+  if (!reply.ok()) return reply;
+  if (Status status = binding.update_entry(reply->catalog.tables, previous); !status.ok()) return status;
+  return reply;
+}
+
 std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables) {
-  std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
+  std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state) || spec.has_moved(); });
   return tables;
 }
 
@@ -81,7 +89,8 @@ Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Res
                          const TableSpec* parent, bool follows_name,
                          std::shared_ptr<HandleIncarnation> incarnation) {
   if (!spec.ok()) return spec.get_status();
-  if (!incarnation) incarnation = std::make_shared<HandleIncarnation>(spec->creation_id, spec->incarnation);
+  if (!incarnation)
+    incarnation = std::make_shared<HandleIncarnation>(spec->get_origin_id(), spec->incarnation);
   return Table(std::make_shared<Table::State>(Table::State{
       client, std::make_shared<client::TableBinding>(*spec, parent, follows_name), std::move(incarnation)}));
 }
@@ -91,6 +100,7 @@ Table bind_to_current_name(const Table& table) {
   const std::shared_ptr<const TableSpec> parent = state.binding->get_parent();
   TableSpec named = parent ? *parent : *state.binding->get_spec();
   named.creation_id = get_named_identity(named);
+  named.origin_id = 0;
   return parent ? *make_table(state.client, *state.binding->get_spec(), &named, false, state.incarnation)
                 : *make_table(state.client, named, nullptr, false, state.incarnation);
 }
@@ -102,7 +112,7 @@ Status wait_for_write_queue(const Client::State& client) {
 
 Status check_no_queued_error(const Client::State& client, const TableReference& table,
                              std::string_view outcome) {
-  const Status status = client.write_queue.find_error(table.id);
+  const Status status = client.write_queue.find_error(table.origin_id);
   if (status.ok()) return {};
   return {status.code, fmt::format("{}, because a queued write to table '{}' failed and flush has not "
                                    "reported it yet: {}",

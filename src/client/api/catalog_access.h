@@ -9,6 +9,8 @@ Result<CatalogReply> submit_command(const Client::State& client, const CatalogCo
                                     Duration timeout);
 // Returns the published tables after the command.
 Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command);
+// Reads the catalog into `binding`.
+Result<CatalogReply> refresh_binding(const Client::State& client, TableBinding& binding);
 std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables);
 // Waits until all groups of `pools`, or of all pools if that is empty, have applied the catalog `version`.
 // `names` is as in AwaitChange. Returns the catalog of one of their leaders. Requires a DeadlineScope.

@@ -17,9 +17,6 @@ using client::make_table;
 using client::update_catalog;
 using client::wait_for_earlier_change;
 
-// The socket work of an import takes twice the CPU time of its encoding.
-constexpr uint32_t kImportIoThreadCount = 4;
-
 Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const std::string& name) {
   if (!tables.ok()) return tables.get_status();
   const auto table = std::ranges::find(*tables, name, &TableSpec::name);
@@ -39,8 +36,8 @@ Result<std::vector<TableSpec>> update_binding(const Table::State& table, const C
 Result<TableSpec> find_table_to_open(const std::vector<TableSpec>& tables, const std::string& name,
                                      uint64_t creation_id) {
   if (creation_id == 0) return find_table(tables, name);
-  const auto table = std::ranges::find(tables, creation_id, &TableSpec::creation_id);
-  if (table != tables.end() && table->parent_id == 0) return *table;
+  const TableSpec* table = find_current_entry(tables, creation_id);
+  if (table != nullptr && table->parent_id == 0) return *table;
   return Status{ErrorCode::kNotFound,
                 fmt::format("table '{}' was dropped{}", name,
                             find_table(tables, name).ok() ? "; its name now refers to another table" : "")};
@@ -64,8 +61,9 @@ Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables,
                                    OptimizerKind optimizer) {
   if (!tables.ok()) return tables.get_status();
   const std::string name = fmt::format("{}.{}", parent.name, get_optimizer_name(optimizer));
+  const TableSpec* current_parent = find_current_entry(*tables, parent.get_origin_id());
   for (const TableSpec& table : *tables) {
-    if (is_state_table_of(table, parent, optimizer)) return table;
+    if (current_parent != nullptr && is_state_table_of(table, *current_parent, optimizer)) return table;
   }
   return Status{ErrorCode::kNotFound, fmt::format("optimizer state '{}' was dropped", name)};
 }
@@ -135,7 +133,8 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
                                    const std::string& pool) const {
   // The handle will use the client's own core, which learns the cluster's layout in this call.
   if (Status status = update_catalog(*state_, ListTables{}).get_status(); !status.ok()) return status;
-  const auto engine = client::ClientEngine::create(state_->access, state_->options, kImportIoThreadCount);
+  const auto engine =
+      client::ClientEngine::create(state_->access, state_->options, client::kImportIoThreadCount);
   if (!engine.ok()) return engine.get_status();
   EventLoop& loop = *(*engine)->loop;
   std::optional<Result<TableSpec>> spec;
@@ -160,7 +159,7 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
   const Result<TableSpec> table = find_table_to_open(*tables, name, options.creation_id);
   if (!table.ok()) return table.get_status();
   auto incarnation = std::make_shared<client::HandleIncarnation>(
-      table->creation_id, options.incarnation.value_or(table->incarnation));
+      table->get_origin_id(), options.incarnation.value_or(table->incarnation));
   if (!options.incarnation) incarnation->interval = {start_tick, state_->incarnations.advance_clock()};
   Result<Table> handle = make_table(state_, table, nullptr, options.follows_name, std::move(incarnation));
   handle->get_state().binding->confirm_entry(*tables);
@@ -229,8 +228,8 @@ Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const
   Result<std::vector<TableSpec>> tables = update_catalog(*state_, RestoreSnapshots{*arguments});
   if (!tables.ok()) return tables.get_status();
   std::erase_if(*tables, [&](const TableSpec& table) {
-    return std::ranges::none_of(*arguments,
-                                [&](const auto& snapshot) { return snapshot.table.id == table.id; });
+    return std::ranges::none_of(
+        *arguments, [&](const auto& snapshot) { return snapshot.table.origin_id == table.get_origin_id(); });
   });
   state_->incarnations.accept_incarnations(*tables, start_tick);
   return {};
@@ -273,7 +272,7 @@ Status Table::refresh_info() const {
   if (table != tables->end())
     incarnations.update_incarnation(
         *state_->incarnation,
-        {table->creation_id, table->incarnation, {start_tick, incarnations.advance_clock()}});
+        {table->get_origin_id(), table->incarnation, {start_tick, incarnations.advance_clock()}});
   return {};
 }
 
@@ -282,11 +281,14 @@ uint64_t Table::get_incarnation() const {
 }
 
 Result<std::vector<TableInfo>> Client::list_tables() const {
-  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
-  if (!tables.ok()) return tables.get_status();
+  const Result<CatalogReply> reply = client::submit_command(*state_, ListTables{}, state_->options.timeout);
+  if (!reply.ok()) return reply.get_status();
   std::vector<TableInfo> infos;
-  for (const TableSpec& table : *tables) {
-    if (table.parent_id == 0 && !table.is_temporary()) infos.push_back(client::make_table_info(table));
+  for (const TableSpec& table : reply->catalog.tables) {
+    if (table.parent_id != 0 || table.is_temporary() || !is_published(table.state)) continue;
+    infos.push_back(client::make_table_info(table));
+    if (const TableSpec* destination = find_destination(reply->catalog.tables, table.id))
+      infos.back().destination_pool = client::make_table_info(*destination).pool;
   }
   std::ranges::sort(infos, {}, &TableInfo::name);
   return infos;
@@ -314,14 +316,15 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
   if (!tables.ok()) return tables.get_status();
   if (Status updated = state_->binding->update_entry(*tables, previous); !updated.ok()) return updated;
   if (!find_state_table(tables, parent, optimizer).ok()) {
-    CreateOptimizerState command{parent, optimizer};
-    command.table.creation_id = get_creation_id();  // That of `parent` differs if the handle follows a name.
+    CreateOptimizerState command{*state_->binding->get_spec(), optimizer};
+    command.table.creation_id =
+        state_->binding->get_creation_id();  // It differs if the handle follows a name.
     tables = update_catalog(client, command);
   }
   const Result<TableSpec> spec = find_state_table(tables, parent, optimizer);
   if (!spec.ok()) return spec.get_status();
-  return make_table(state_->client, spec, &*std::ranges::find(*tables, parent.id, &TableSpec::id), false,
-                    state_->incarnation);
+  return make_table(state_->client, spec, &*std::ranges::find(*tables, spec->parent_id, &TableSpec::id),
+                    false, state_->incarnation);
 }
 
 Result<Table> client::find_optimizer_state(const Table& table, OptimizerKind optimizer) {

@@ -10,6 +10,9 @@
 
 namespace batchstore::client {
 
+// The socket work of an import or a migration takes twice the CPU time of its encoding.
+inline constexpr uint32_t kImportIoThreadCount = 4;
+
 // Immutable.
 struct ClusterAccess {
   ClusterConfig config;

@@ -169,31 +169,50 @@ void ClientThread::start_operation(const OperationPointer& operation) {
   has_outdated_binding(operation->request.parts) ? refresh_bindings(operation) : start_parts(operation);
 }
 
-void ClientThread::refresh_bindings(const OperationPointer& operation) {
+void ClientThread::refresh_bindings(const OperationPointer& operation, Status refusal) {
   operation->phase = Phase::kRefreshing;
-  for (CallPart& part : operation->request.parts) part.spec = part.binding->get_spec();
-  operation->refresh_call = engine_->core->update_catalog(
-      ListTables{}, operation->deadline, [this, operation](const Result<Catalog>& catalog) {
-        if (operation->phase != Phase::kRefreshing) return;
-        Status status = catalog.get_status();
-        for (const CallPart& part : operation->request.parts) {
-          if (status.ok()) status = part.binding->update_entry(catalog->tables, part.spec);
-          if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
-        }
-        status.ok() ? start_parts(operation) : complete_operation(operation, std::move(status));
-      });
+  CallParts& parts = operation->request.parts;
+  std::vector<TableId> used_ids;
+  for (CallPart& part : parts) {
+    used_ids.push_back(part.spec ? part.spec->id : 0);
+    part.spec = part.binding->get_spec();
+    if (part.state_binding) part.state_spec = part.state_binding->get_spec();
+  }
+  auto on_catalog = [this, operation, &parts, used_ids = std::move(used_ids),
+                     refusal = std::move(refusal)](const Result<CatalogReply>& reply) {
+    if (operation->phase != Phase::kRefreshing) return;
+    Status status = reply.get_status();
+    for (const CallPart& part : parts) {
+      if (status.ok()) status = part.binding->update_entry(reply->catalog.tables, part.spec);
+      if (status.ok() && part.state_binding)
+        status = part.state_binding->update_entry(reply->catalog.tables, part.state_spec);
+      if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
+    }
+    if (!status.ok())
+      return complete_operation(operation, status.code == refusal.code ? refusal : std::move(status));
+    const auto get_id = [](const CallPart& part) { return part.binding->get_spec()->id; };
+    if (refusal.ok() || !std::ranges::equal(parts, used_ids, {}, get_id)) return start_parts(operation);
+    // A cached catalog may lack the migration.
+    reply->is_cached ? schedule_restart(operation, false) : complete_operation(operation, refusal);
+  };
+  operation->refresh_call =
+      engine_->core->submit_command(ListTables{}, operation->deadline, std::move(on_catalog));
 }
 
 void ClientThread::start_parts(const OperationPointer& operation) {
   GenerationRange name_generations;
+  bool has_moved_state = false;
   for (CallPart& part : operation->request.parts) {
     if (part.binding) part.spec = part.binding->resolve_name(name_generations);
+    if (!part.state_binding) continue;
+    part.state_spec = part.state_binding->get_spec();
+    has_moved_state |= part.state_spec->parent_id != part.spec->id;
   }
-  if (name_generations.is_empty()) return refresh_bindings(operation);
+  if (name_generations.is_empty() || has_moved_state) return refresh_bindings(operation);
   bool has_new_table = false;
   for (CallPart& part : operation->request.parts) {
     if (part.binding && part.binding->follows_name())
-      has_new_table |= std::exchange(part.table, part.spec->id) != part.spec->id;
+      has_new_table |= std::exchange(part.table, part.spec->origin_id) != part.spec->origin_id;
   }
   if (has_new_table && wait_for_queued_writes(operation)) return;
   operation->phase = Phase::kRunning;
@@ -269,13 +288,20 @@ void ClientThread::finish_parts(const OperationPointer& operation) {
   // The tables of one call are read from the same side of a restore too.
   const bool spans_restore = std::exchange(operation->generations, {}).is_empty() &&
                              (status.ok() || status.code == ErrorCode::kUnwrittenRow);
-  if (operation->phase == Phase::kCancelling || !(needs_refresh || spans_restore))
+  const bool may_have_moved = status.code == ErrorCode::kNotFound && operation->request.parts[0].binding;
+  if (operation->phase == Phase::kCancelling || !(may_have_moved || spans_restore))
     return complete_operation(operation, std::move(status));
+  if (needs_refresh || spans_restore) return schedule_restart(operation, needs_refresh);
+  schedule_restart(operation, true, std::move(status));
+}
+
+void ClientThread::schedule_restart(const OperationPointer& operation, bool needs_refresh, Status refusal) {
   EventLoop& loop = *engine_->loop;
   operation->phase = Phase::kRefreshing;
-  operation->waiting_timer = loop.create_timer([this, needs_refresh, waiting = std::weak_ptr(operation)] {
-    needs_refresh ? refresh_bindings(waiting.lock()) : start_parts(waiting.lock());
-  });
+  operation->waiting_timer = loop.create_timer(
+      [this, needs_refresh, refusal = std::move(refusal), waiting = std::weak_ptr(operation)] {
+        needs_refresh ? refresh_bindings(waiting.lock(), refusal) : start_parts(waiting.lock());
+      });
   operation->waiting_timer->set_deadline(std::min(
       operation->deadline, loop.get_time() + kRetryBackoff.draw_delay(loop, operation->restart_count++)));
 }

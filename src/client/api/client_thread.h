@@ -25,16 +25,18 @@ using CallStarter = absl::AnyInvocable<CallId(ClientCore& core, const CallPart& 
 // queued writes.
 struct CallPart {
   CallStarter start_call;  // Null for a lookup, whose tables share calls. It may be started again.
-  TableId table = 0;
+  uint64_t table = 0;      // The get_origin_id() of the table, or of an optimizer state's parent.
   std::span<const int64_t> ids;
   std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.
   bool is_write = false;
   std::shared_ptr<const void> input_copy;  // If set, owns the ids and values until the operation completes.
   MutableBytes rows;                       // Both are the outputs of a lookup.
   std::span<uint64_t> versions;
-  int64_t max_id = 0;  // Of `ids`, in unsigned order. Set at the submission.
+  std::shared_ptr<TableBinding> state_binding;  // Of a gradient's optimizer state.
+  int64_t max_id = 0;                           // Of `ids`, in unsigned order. Set at the submission.
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;  // The binding's.
+  std::shared_ptr<const TableSpec> state_spec;
   CallId call = 0;
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
@@ -80,7 +82,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
 
   struct QueuedWrite {
     const Operation::State* operation = nullptr;
-    absl::flat_hash_set<std::pair<TableId, int64_t>> rows;
+    absl::flat_hash_set<std::pair<uint64_t, int64_t>> rows;
     std::vector<OperationPointer> dependents;
   };
 
@@ -97,7 +99,11 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   StatusCallback add_lateness_check(const Operation::State& operation, StatusCallback on_complete);
   void finish_parts(const OperationPointer& operation);
   // Reads the catalog into the parts' bindings, and starts the parts if all their ids are then in range.
-  void refresh_bindings(const OperationPointer& operation);
+  // After a `refusal`, it starts them only if a table has moved, and otherwise completes the operation with
+  // that.
+  void refresh_bindings(const OperationPointer& operation, Status refusal = {});
+  // Calls refresh_bindings or start_parts after a delay that grows with the operation's restarts.
+  void schedule_restart(const OperationPointer& operation, bool needs_refresh, Status refusal = {});
   void cancel_operation(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
   // Does nothing unless `operation` is a lookup.

@@ -29,8 +29,8 @@ void IncarnationRegistry::accept_incarnations(std::span<const TableSpec> tables,
   const ForkSafeLock lock(mutex_);
   for (const TableSpec& table : tables) {
     if (table.parent_id != 0 || table.is_snapshot()) continue;
-    HandleIncarnation& accepted = accepted_[table.creation_id];
-    accepted = choose_later_read(accepted, {table.creation_id, table.incarnation, interval});
+    HandleIncarnation& accepted = accepted_[table.get_origin_id()];
+    accepted = choose_later_read(accepted, {table.get_origin_id(), table.incarnation, interval});
   }
 }
 

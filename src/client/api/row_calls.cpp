@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/api/catalog_access.h"
+#include "client/migration/resumable_write.h"
 #include "client/row_ids.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -16,6 +17,10 @@ Status refuse_write(const TableSpec& table, std::string_view cause,
   return {code, fmt::format("cannot write to table '{}': {}", table.name, cause)};
 }
 
+uint64_t get_origin_id(const TableBinding& binding) {
+  return binding.get_written_table().first->get_origin_id();
+}
+
 Status validate_optimizer(const TableSpec& table, const TableWrite& write) {
   const OptimizerKind kind = write.step.kind;
   if (const absl::Status status = validate_optimizer_step(table.options, write.step); !status.ok()) {
@@ -24,18 +29,14 @@ Status validate_optimizer(const TableSpec& table, const TableWrite& write) {
   if (!write.optimizer_state && kind == OptimizerKind::kSgd) return {};
   if (write.optimizer_state) {
     const TableBinding& state = *write.optimizer_state->get_state().binding;
-    if (is_state_table_of(*state.get_spec(), table, kind) &&
-        state.get_parent()->creation_id == table.creation_id)
+    // After a migration, only one of the two handles may have the new ids.
+    const std::shared_ptr<const TableSpec> spec = state.get_spec();
+    if (spec->parent_id != 0 && is_state_table_of(*spec, {.id = spec->parent_id}, kind) &&
+        get_origin_id(state) == table.get_origin_id())
       return {};
   }
   return refuse_write(table,
                       fmt::format("optimizer_state is not its state for {}", get_optimizer_name(kind)));
-}
-
-// An optimizer's state is written through its parent.
-std::shared_ptr<const TableSpec> get_written_table(const TableBinding& binding) {
-  std::shared_ptr<const TableSpec> table = binding.get_spec();
-  return table->parent_id == 0 ? table : binding.get_parent();
 }
 
 uint64_t get_incarnation(const TableWrite& write) {
@@ -67,7 +68,7 @@ Status check_writable(const TableBinding& binding) {
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
                           std::span<uint64_t> versions) {
-  return {.table = get_written_table(*table.binding)->id,
+  return {.table = get_origin_id(*table.binding),
           .ids = ids,
           .binding = table.binding,
           .rows = rows,
@@ -123,29 +124,37 @@ absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> 
 CallPart make_write_part(TableWrite write, bool should_copy) {
   std::shared_ptr<const void> input_copy = should_copy ? copy_input(write) : nullptr;
   const Table::State& table = write.table.get_state();
-  std::optional<RowUpdate> update;
+  std::optional<RowUpdate> update;  // The state's id is set at each start.
+  std::shared_ptr<TableBinding> state_binding;
   if (const std::shared_ptr<const TableSpec> spec = table.binding->get_spec(); spec->parent_id != 0) {
-    update = make_state_replacement(spec->optimizer, spec->id, write.kept_state_parts);
+    update = make_state_replacement(spec->optimizer, 0, write.kept_state_parts);
   } else if (write.type == WriteType::kGradient) {
-    update = {write.step,
-              write.optimizer_state ? write.optimizer_state->get_state().binding->get_spec()->id : 0};
+    update = {write.step};
+    if (write.optimizer_state) state_binding = write.optimizer_state->get_state().binding;
   }
   const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
-  return {[binding = table.binding.get(), update, kind, ids = write.ids, values = write.values,
-           versions = write.versions, incarnation = get_incarnation(write)](
-              ClientCore& core, const CallPart&, Duration deadline, StatusCallback on_complete) {
-            const std::shared_ptr<const TableSpec> spec = get_written_table(*binding);
-            if (update)
-              return core.update_rows(*spec, *update, ids, values, versions, deadline, std::move(on_complete),
-                                      incarnation);
-            return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete),
-                                   incarnation);
-          },
-          get_written_table(*table.binding)->id,
-          write.ids,
-          table.binding,
-          true,
-          std::move(input_copy)};
+  auto start_call = [update, kind, resumable = ResumableWrite({write.ids, write.values, write.versions}),
+                     incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part,
+                                                           Duration deadline,
+                                                           StatusCallback on_complete) mutable {
+    const auto written = part.binding->get_written_table();
+    const TableSpec& spec = written.second == 0 ? *part.spec : *written.first;
+    if (update) update->state_table = part.state_spec ? part.state_spec->id : written.second;
+    const auto start_write = [&](const ResumableWrite::Rows& rows, StatusCallback on_result) {
+      return update ? core.update_rows(spec, *update, rows.ids, rows.inputs, rows.versions, deadline,
+                                       std::move(on_result), incarnation)
+                    : core.write_rows(spec, kind, rows.ids, rows.inputs, 0, rows.versions, deadline,
+                                      std::move(on_result), incarnation);
+    };
+    return resumable.start_attempt(start_write, std::move(on_complete));
+  };
+  return {.start_call = std::move(start_call),
+          .table = get_origin_id(*table.binding),
+          .ids = write.ids,
+          .binding = table.binding,
+          .is_write = true,
+          .input_copy = std::move(input_copy),
+          .state_binding = std::move(state_binding)};
 }
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {
@@ -191,7 +200,7 @@ Operation submit_compare_and_set(TableWrite write, uint64_t expected_version, Ca
                            deadline, std::move(on_complete), incarnation);
   };
   CallParts parts;
-  parts.push_back({std::move(start_call), table.binding->get_spec()->id, write.ids, table.binding, true,
+  parts.push_back({std::move(start_call), get_origin_id(*table.binding), write.ids, table.binding, true,
                    std::move(input_copy)});
   return submit_parts(*table.client, std::move(parts), options);
 }

@@ -13,7 +13,7 @@ Operation submit_write(const Table& table, WriteType type, std::span<const int64
 
 const TableInfo& Table::get_info() const { return state_->binding->get_info(); }
 
-uint64_t Table::get_creation_id() const { return state_->binding->get_creation_id(); }
+uint64_t Table::get_creation_id() const { return state_->binding->get_spec()->origin_id; }
 
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {

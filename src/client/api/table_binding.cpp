@@ -17,6 +17,7 @@ TableBinding::TableBinding(const TableSpec& table, const TableSpec* parent, bool
 void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
   creation_id_ = table.creation_id;
   generations_ = {table.generation, table.generation};
+  table.origin_id = table.get_origin_id();
   if (follows_name_) table.creation_id = get_named_identity(table);
   if (parent != nullptr) {
     table.name = fmt::format("{}.{}", parent->name, get_optimizer_name(table.optimizer));
@@ -56,6 +57,11 @@ std::shared_ptr<const TableSpec> TableBinding::get_parent() const {
   return parent_;
 }
 
+std::pair<std::shared_ptr<const TableSpec>, TableId> TableBinding::get_written_table() const {
+  const ForkSafeLock lock(mutex_);
+  return spec_->parent_id == 0 ? std::pair(spec_, TableId{0}) : std::pair(parent_, spec_->id);
+}
+
 TableInfo make_table_info(const TableSpec& table) {
   return {table.name, table.options, table.is_snapshot(),
           table.pool_name.empty() ? kDefaultPoolName : table.pool_name};
@@ -76,7 +82,7 @@ Status TableBinding::update_entry(const std::vector<TableSpec>& tables,
   const ForkSafeLock lock(mutex_);
   const auto table = std::ranges::find_if(tables, [&](const TableSpec& other) {
     return is_published(other.state) &&
-           (follows_name_ ? other.name == spec_->name : is_same_table(other, *spec_));
+           (follows_name_ ? other.name == spec_->name : other.get_origin_id() == spec_->origin_id);
   });
   if (table == tables.end())
     return {ErrorCode::kNotFound, fmt::format("table '{}' no longer exists", spec_->name)};

@@ -1,4 +1,4 @@
-// The catalog entry behind a Table handle, which a resize, a rename or a replacement changes.
+// The catalog entry behind a Table handle, which a resize, a rename, a replacement or a migration changes.
 #pragma once
 
 #include <deque>
@@ -24,9 +24,13 @@ class TableBinding {
   // to refer to the result. A lookup may start only if its bindings leave a catalog in that range.
   std::shared_ptr<const TableSpec> resolve_name(GenerationRange& generations) const;
   std::shared_ptr<const TableSpec> get_parent() const;
+  // An optimizer's state is written through its parent. Returns that and the state's id, or else the table
+  // and 0.
+  std::pair<std::shared_ptr<const TableSpec>, TableId> get_written_table() const;
   // The reference stays valid as long as the binding.
   const TableInfo& get_info() const;
-  uint64_t get_creation_id() const;
+  uint64_t get_creation_id()
+      const;  // Of the entry, so unlike Table::get_creation_id, a migration changes it.
   bool follows_name() const { return follows_name_; }
 
   // Adopts the entry in the catalog's `tables`. Fails if there is none, or if its rows have another shape.

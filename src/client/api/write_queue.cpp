@@ -51,7 +51,7 @@ Result<Operation> WriteQueue::enqueue_writes(OperationRequest request) {
     const std::scoped_lock queue_lock(queue->mutex_);
     queue->write_ended_.notify_all();
   };
-  std::vector<TableId> tables;
+  std::vector<uint64_t> tables;
   for (const CallPart& part : request.parts) tables.push_back(part.table);
   Operation operation = thread_->submit_operation(std::move(request));
   operations_.push_back({operation, std::move(tables)});
@@ -90,12 +90,12 @@ Status WriteQueue::flush() {
   return collect_results();
 }
 
-Status WriteQueue::find_error(TableId table) const {
+Status WriteQueue::find_error(uint64_t origin_id) const {
   if (!thread_->is_in_this_process()) return {};
   const std::scoped_lock lock(mutex_);
   for (const Entry& entry : operations_) {
     Status status = entry.operation.wait_for({}).value_or(Status{});
-    if (!status.ok() && std::ranges::count(entry.tables, table) != 0) return status;
+    if (!status.ok() && std::ranges::count(entry.tables, origin_id) != 0) return status;
   }
   return {};
 }

@@ -19,15 +19,15 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   Status flush();
   // Returns whether fewer than `capacity` writes were in progress within `timeout`.
   bool wait_for_capacity(Duration timeout);
-  // Returns an error that flush would return, of a call that writes to `table`, and keeps it.
-  Status find_error(TableId table) const;
+  // Returns an error that flush would return, of a call that writes to that table, and keeps it.
+  Status find_error(uint64_t origin_id) const;
   // Flushes. An error, which no caller can receive any more, is printed and fails the process at its exit.
   void drain();
 
  private:
   struct Entry {
     Operation operation;
-    std::vector<TableId> tables;
+    std::vector<uint64_t> tables;  // See CallPart::table.
   };
 
   // Requires mutex_.

@@ -20,6 +20,7 @@ constexpr Backoff kSnapshotBackoff{std::chrono::seconds(2), std::chrono::seconds
 std::vector<uint64_t> list_awaited_tables(const CatalogCommand& command) {
   std::vector<uint64_t> ids;
   if (const auto* seal = std::get_if<SealImport>(&command)) ids.push_back(seal->table.creation_id);
+  if (const auto* seal = std::get_if<SealMigration>(&command)) ids.push_back(seal->table.creation_id);
   if (const auto* creation = std::get_if<CreateSnapshots>(&command)) {
     for (const NamedSnapshot& snapshot : creation->snapshots) ids.push_back(snapshot.creation_id);
   }
@@ -216,6 +217,7 @@ bool CatalogCall::handle_base(const Catalog& base) {
     }
     pools_ = {*pool};
   }
+  if (follow_migrations(base, request_.command)) pools_ = list_table_pools(request_.command);
   request_.base_version = base.get_version();
   return true;
 }
@@ -253,7 +255,7 @@ void CatalogCall::handle_completion(Catalog catalog) {
   const auto exists = [&](uint64_t id) {
     return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0;
   };
-  if (is_any_of<RestoreSnapshots>(request_.command) || std::ranges::all_of(ids, exists)) {
+  if (is_any_of<RestoreSnapshots, SealMigration>(request_.command) || std::ranges::all_of(ids, exists)) {
     if (!ids.empty()) reply_.catalog = std::move(catalog);
     return finish({});
   }

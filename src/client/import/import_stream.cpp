@@ -24,7 +24,8 @@ ImportStream::ImportStream(ClientContext& context, const ImportShape& shape, Pos
                                .position_count),
       probe_timer_(context.runtime.create_timer([this] { send_request(); })) {}
 
-void ImportStream::start() {
+void ImportStream::start(uint64_t expected_symbol_count) {
+  request_.total_stripe_count = expected_symbol_count;
   peer_.open();
   send_request();  // Empty: tests whether the server knows the table.
 }

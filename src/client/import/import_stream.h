@@ -22,7 +22,8 @@ class ImportStream final : private PeerLink::Observer {
   ImportStream(ClientContext& context, const ImportShape& shape, Position position, ServerId server,
                Callback on_change);
 
-  void start();
+  // `expected_symbol_count` is ImportRequest::total_stripe_count of the first request.
+  void start(uint64_t expected_symbol_count);
   Phase get_phase() const { return phase_; }
   ServerId get_server() const { return peer_.get_index(); }
   const std::string& get_failure() const { return failure_; }

@@ -169,7 +169,10 @@ void GroupReader::fill_tables(ReadBatch& batch, PlanRequest& request) {
     uint16_t& index = plan_table_indexes_[call_index];
     if (index != kUnlisted) return index;
     const ReadTable& table = tables[call_index];
-    request.tables.push_back({table.context->spec.id, table.context->spec.creation_id, table.extent_check});
+    const TableSpec& spec = table.context->spec;
+    // Only a server has the entry of a table that has moved, whose rows it still reads for writes and
+    // repairs.
+    request.tables.push_back({spec.id, spec.has_moved() ? 0 : spec.creation_id, table.extent_check});
     batch.plan.tables.push_back(table.context.get());
     return index = static_cast<uint16_t>(request.tables.size() - 1);
   };

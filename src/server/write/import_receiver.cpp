@@ -7,6 +7,14 @@ namespace {
 
 constexpr uint64_t kMaxBufferedBytes = 4 * kMaxSharedImportWindowBytes;
 
+bool receives_versions(const TableEntry& table) {
+  return table.spec.migration_role == MigrationRole::kDestination;
+}
+
+size_t get_received_bytes(const TableEntry& table) {
+  return receives_versions(table) ? table.symbol_bytes : table.record_bytes;
+}
+
 }  // namespace
 
 ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
@@ -32,22 +40,27 @@ ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
     }
     stripe_count += run.stripe_count;
   }
-  const bool is_intact = request.symbols.size() == stripe_count * table->record_bytes &&
+  const bool is_intact = request.symbols.size() == stripe_count * get_received_bytes(*table) &&
                          (stripe_count == 0 || request.symbols_hash == hash_bytes(request.symbols));
   return is_intact ? ReplyCode::kOk : ReplyCode::kInvalidArgument;
 }
 
-// A stream's first request is empty. It is refused unless the whole table fits, so that the import fails
-// early.
+// A stream's first request is empty. It is refused unless the whole table fits with its optimizer states, so
+// that the import fails early.
 bool ImportReceiver::has_space(const TableEntry& table, const ImportRequest& request) const {
   SymbolStore& store = replica_.get_store();
-  uint64_t stripe_count = request.symbols.size() / table.record_bytes;
+  uint64_t stripe_count = request.symbols.size() / get_received_bytes(table);
+  uint64_t stripe_bytes = table.symbol_bytes + kDenseSymbolOverheadBytes;
   if (request.runs.empty() && !request.is_last) {
-    stripe_count = estimate_own_stripe_count(table);
+    stripe_count = receives_versions(table) ? request.total_stripe_count : estimate_own_stripe_count(table);
     stripe_count -= std::min(stripe_count, store.get_table_symbol_count(request.table));
+    for (const auto& [id, state] : context_.state.get_tables().get_entries()) {
+      if (state.spec.parent_id == request.table)
+        stripe_bytes += state.symbol_bytes + kDenseSymbolOverheadBytes;
+    }
   }
   return !truncated_tables_.contains(request.table) &&
-         stripe_count * (table.symbol_bytes + kDenseSymbolOverheadBytes) <= store.get_space().writable_bytes;
+         stripe_count <= store.get_space().writable_bytes / stripe_bytes;
 }
 
 // Shards, and the patterns within a shard, have equally many stripes, except in a very small table.
@@ -92,16 +105,18 @@ void ImportReceiver::write_runs(const std::shared_ptr<Stream>& stream, const Imp
   const TableEntry& table = *context_.state.get_tables().find_table(request.table);
   Response& response = stream->responses.back();
   Bytes records = request.symbols;
+  const size_t received_bytes = get_received_bytes(table);
   for (const ImportRequest::Run& run : request.runs) {
-    const SlotSet slots = context_.get_own_slots(table, run.first_stripe);
+    const SlotSet slots =
+        receives_versions(table) ? SlotSet{} : context_.get_own_slots(table, run.first_stripe);
     symbols_.clear();
     tags_.clear();
     for (StripeId stripe = run.first_stripe; stripe < run.first_stripe + run.stripe_count; ++stripe) {
       const size_t offset = symbols_.size();
       symbols_.insert(symbols_.end(), records.begin(),
-                      records.begin() + static_cast<ptrdiff_t>(table.record_bytes));
+                      records.begin() + static_cast<ptrdiff_t>(received_bytes));
       symbols_.resize(offset + table.symbol_bytes);
-      records = records.subspan(table.record_bytes);
+      records = records.subspan(received_bytes);
       const MutableBytes symbol = MutableBytes(symbols_).subspan(offset);
       for (const Slot slot : slots) {
         if (table.placement.find_row(stripe, slot)) set_slot_version(table, symbol, slot, kImportedVersion);

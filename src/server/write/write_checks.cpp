@@ -28,6 +28,7 @@ RowKey get_row_key(const TableEntry& table, uint64_t row) {
 
 ReplyCode check_table_version(const TableSpec& table, const WriteOperation& operation) {
   if (!has_identity(table, operation.creation_id)) return ReplyCode::kUnknownTable;
+  if (table.has_moved()) return ReplyCode::kTableMoved;
   if (operation.incarnation < table.incarnation) return ReplyCode::kEarlierIncarnation;
   return operation.incarnation > table.incarnation ? ReplyCode::kLaterIncarnation : ReplyCode::kOk;
 }
@@ -37,7 +38,10 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
   const TableDirectory& tables = context.state.get_tables();
   const TableEntry* table = tables.find_visible_table(operation.table);
   if (table == nullptr) return tables.get_missing_table_code(operation.table);
-  if (const ReplyCode code = check_table_version(table->spec, operation); code != ReplyCode::kOk) return code;
+  // A table that has moved refuses a write only at its turn, after the history has ruled out an earlier
+  // attempt.
+  const ReplyCode code = check_table_version(table->spec, operation);
+  if (code != ReplyCode::kOk && code != ReplyCode::kTableMoved) return code;
   // A state table is written only through its parent's rows, whose queues order its writes.
   if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > WriteKind::kUpdate ||
       (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {
