@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/bit_set.h"
+#include "common/bytes.h"
 #include "protocol/log_stamp.h"
 #include "protocol/read_messages.h"
 
@@ -23,27 +24,45 @@ struct RowDelta {
   Version base_version = 0;
   Version version = 0;
   AppliedWrites writes;  // The writes merged into this delta.
-  Bytes bytes;           // The XOR of the row's records at the two versions.
+  Bytes bytes;           // The XOR of the row's records at the two versions, unless `is_image`.
   // If not 0, the delta commits only together with that table's delta of the same stripe, slot and version.
   TableId anchor_table = 0;
-  uint64_t hash = 0;  // hash_bytes(bytes).
-  BATCHSTORE_FIELDS(row, base_version, version, writes, bytes, anchor_table, hash)
+  bool is_image = false;  // `bytes` is the row's record at `version`. Only replicated layouts use images.
+  BATCHSTORE_FIELDS(row, base_version, version, writes, bytes, anchor_table, is_image)
 };
 
-// Deltas with the same holders that commit together or not at all.
+// The deltas of rows of one table and RowClass, and of their optimizer states. They have the same holders and
+// primary, and commit in one step.
 struct DeltaUnit {
   uint64_t sequence = 0;  // Identifies the unit within its sender's process.
   Epoch epoch = 0;        // In which the sender prepared it.
-  absl::InlinedVector<RowDelta, 1> deltas;
+  std::vector<RowDelta> deltas;
   BATCHSTORE_FIELDS(sequence, epoch, deltas)
 };
+
+// Returns the encoding of `values`, followed by its hash_bytes. A corrupted delta would damage every holder.
+template <typename... Values>
+Buffer encode_with_hash(const Values&... values) {
+  const size_t size = wire::get_encoded_size(values...);
+  Buffer encoded(size + sizeof(uint64_t));
+  wire::encode_into(encoded.data(), values...);
+  wire::encode_into(&encoded[size], hash_bytes(Bytes(encoded).first(size)));
+  return encoded;
+}
+
+template <typename Value>
+[[nodiscard]] bool decode_with_hash(Bytes encoded, Value& value) {
+  uint64_t hash = 0;
+  return wire::decode(encoded, value, hash) &&
+         hash == hash_bytes(encoded.first(encoded.size() - sizeof hash));
+}
 
 // From a primary to an active holder.
 struct Prepare {
   static constexpr MessageType kType = MessageType::kPrepare;
   CommitIndex applied_index = 0;  // The sender's. No unit has committed at or before it.
   bool is_datagram = false;
-  absl::InlinedVector<Bytes, 1> units;  // Each is an encoded DeltaUnit.
+  absl::InlinedVector<Bytes, 1> units;  // Each is a DeltaUnit, from encode_with_hash.
   BATCHSTORE_FIELDS(applied_index, is_datagram, units)
 };
 
@@ -116,7 +135,7 @@ struct DeltaRequest {
 
 struct DeltaReply {
   static constexpr MessageType kType = MessageType::kDeltaReply;
-  std::vector<RowDelta> deltas;
+  Bytes deltas;  // A vector of RowDelta, from encode_with_hash.
   std::vector<DeltaId> absent_deltas;
   BATCHSTORE_FIELDS(deltas, absent_deltas)
 };

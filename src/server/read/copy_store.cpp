@@ -1,5 +1,7 @@
 #include "server/read/copy_store.h"
 
+#include <ranges>
+
 #include "common/check.h"
 #include "config/read_budget.h"
 #include "protocol/row_record.h"
@@ -70,12 +72,12 @@ Bytes CopyStore::advance_record(Copy& copy, Version version) {
   BATCHSTORE_PROBE("copy.delta_applied");
   // A delta that another was built on is committed.
   const Delta* const pending = deltas.front()->is_pending() ? deltas.front() : nullptr;
-  for (const Delta* delta : deltas) {
-    if (delta != pending) xor_bytes(copy.record, delta->bytes);
+  for (const Delta* delta : std::views::reverse(deltas)) {
+    if (delta != pending) delta->apply_to_record(copy.record);
   }
   if (pending == nullptr) return copy.record;
   scratch_ = copy.record;
-  xor_bytes(scratch_, pending->bytes);
+  pending->apply_to_record(scratch_);
   return scratch_;
 }
 

@@ -191,6 +191,15 @@ void RoundGate::request_maintenance(StripeKey stripe, bool is_urgent, Callback o
   wake_at({});
 }
 
+bool RoundGate::try_spend_urgent_token(StripeKey stripe, Duration now) {
+  if (!urgent_waiters_.empty() || queued_read_count_ != 0 || !has_spare_rounds(0) ||
+      bucket_.get_token_time(1) > now) {
+    return false;
+  }
+  spend_maintenance_token(stripe, take_spare_round(), now);
+  return true;
+}
+
 void RoundGate::request_guaranteed_maintenance(StripeKey stripe, Callback on_token) {
   request_maintenance(stripe, /*is_urgent=*/false, std::move(on_token));
   background_waiters_.back().overdue_time =
@@ -246,13 +255,17 @@ uint32_t RoundGate::count_lag_rounds() const {
                                                 count_rounds(kMaxReportedLagQuanta)));
 }
 
-void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
-  Maintenance waiter = std::move(waiters.front());
-  waiters.pop_front();
+void RoundGate::spend_maintenance_token(StripeKey stripe, Round round, Duration now) {
   bucket_.spend_tokens(now, 1);
   ++status_.maintenance_tokens;
   urgent_credit_ -= std::min<size_t>(urgent_credit_, 1);
-  record_token(round, waiter.stripe, /*is_maintenance=*/true, now);
+  record_token(round, stripe, /*is_maintenance=*/true, now);
+}
+
+void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
+  Maintenance waiter = std::move(waiters.front());
+  waiters.pop_front();
+  spend_maintenance_token(waiter.stripe, round, now);
   waiter.on_token();
 }
 
@@ -276,9 +289,6 @@ Duration RoundGate::run_next_waiter(Duration now) {
   const auto is_due = [&](bool is_runnable, Duration time) {
     if (is_runnable) wake_time = std::min(wake_time, time);
     return is_runnable && time <= now;
-  };
-  const auto has_spare_rounds = [&](size_t reserve) {
-    return !budget_.is_limited() || spare_round_count_ > reserve;
   };
   if (is_due(!urgent_waiters_.empty() && has_spare_rounds(0) && (run == nullptr || urgent_credit_ != 0),
              bucket_.get_token_time(1))) {

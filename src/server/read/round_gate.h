@@ -44,6 +44,8 @@ class RoundGate {
   // Calls `on_token`, never inline, after spending a token in a round that the leader has given this server
   // for maintenance. Urgent requests take up to half of the tokens from reads; others take only spare tokens.
   void request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token);
+  // Spends a token if an urgent request would get one at `now` without waiting.
+  [[nodiscard]] bool try_spend_urgent_token(StripeKey stripe, Duration now);
   // Like a request that is not urgent, but rounds are reserved for it once it has waited for a heartbeat
   // interval.
   void request_guaranteed_maintenance(StripeKey stripe, Callback on_token);
@@ -96,6 +98,10 @@ class RoundGate {
   void pass_reads(ReadRun& run, size_t count, Duration now);
   void finish_queued_reads(ReadRun& run, size_t count, Admission admission, Duration now);
 
+  bool has_spare_rounds(size_t reserve) const {
+    return !budget_.is_limited() || spare_round_count_ > reserve;
+  }
+  void spend_maintenance_token(StripeKey stripe, Round round, Duration now);
   void run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now);
   void use_reserved_round(Duration now);
   // Runs one waiter and returns `now`, or returns when the next one can run.

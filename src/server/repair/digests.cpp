@@ -19,7 +19,9 @@ void add_retained_deltas(const ServerContext& context, TableId table, uint64_t b
           return;
         // The stored symbol may or may not contain a fetched or rolled-forward delta. A wrong guess could
         // match the error of the asking server, whereas a random digest makes it decode the symbol.
-        const bool is_certain = !delta.is_missing() && delta.absorption == Absorption::kNotAbsorbed;
+        // The tag of an image would hide an outdated stored symbol, which a snapshot or a restore may need.
+        const bool is_certain =
+            !delta.is_missing() && delta.absorption == Absorption::kNotAbsorbed && !delta.is_image;
         digests[(row.stripe - first) % digests.size()] ^=
             is_certain ? read_trailer(delta.bytes).hash : context.environment.runtime.generate_random();
       });

@@ -1,6 +1,7 @@
 #include "server/state/delta_chain.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/bytes.h"
 
@@ -10,67 +11,73 @@ namespace {
 constexpr size_t kLongRangeLength = 4;
 
 auto find_lower_bound(auto& deltas, Version version) {
+  // Most calls are for the newest version, and a search of a hot row's deltas would miss the CPU's cache.
+  if (deltas.empty() || deltas.back()->version < version) return deltas.end();
+  if (deltas.back()->version == version) return deltas.end() - 1;
   return std::ranges::lower_bound(deltas, version, {}, &Delta::version);
 }
 
-auto* find_exact_version(auto& deltas, Version version) {
-  // Most calls are for the newest version, and a search of a hot row's deltas would miss the CPU's cache.
-  const auto delta = !deltas.empty() && deltas.back().version <= version ? deltas.end() - 1
-                                                                         : find_lower_bound(deltas, version);
-  return delta != deltas.end() && delta->version == version ? &*delta : nullptr;
+const Delta* find_newest_delta(std::span<Delta* const> deltas, auto is_match) {
+  const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), is_match);
+  return delta == deltas.rend() ? nullptr : *delta;
 }
 
 }  // namespace
 
-Delta* DeltaChain::find_delta(Version version) { return find_exact_version(deltas, version); }
+void Delta::apply_to_record(MutableBytes record) const {
+  BATCHSTORE_CHECK(record.size() == bytes.size());
+  is_image ? void(std::ranges::copy(bytes, record.begin())) : xor_bytes(record, bytes);
+}
 
-const Delta* DeltaChain::find_delta(Version version) const { return find_exact_version(deltas, version); }
+Delta* DeltaChain::find_delta(Version version) const {
+  const auto* delta = find_lower_bound(deltas_, version);
+  return delta != deltas_.end() && (*delta)->version == version ? *delta : nullptr;
+}
 
-void DeltaChain::add_prepared(Delta prepared) {
-  if (Delta* known = find_delta(prepared.version)) {
-    BATCHSTORE_PROBE("delta.prepared_again");
-    known->prepare_epoch = std::max(known->prepare_epoch, prepared.prepare_epoch);
-    if (!known->bytes.empty()) return;
-    known->anchor_table = prepared.anchor_table;
-    known->bytes = std::move(prepared.bytes);
-    known->writes = std::move(prepared.writes);
-  } else if (!prepared.bytes.empty() && find_version_at(kMaxCommitIndex) <= prepared.base_version) {
-    deltas.insert(find_lower_bound(deltas, prepared.version), std::move(prepared));
+const Delta* DeltaChain::find_delta_at(CommitIndex snapshot) const {
+  return find_newest_delta(
+      deltas_, [&](const Delta* delta) { return !delta->is_pending() && delta->first_index <= snapshot; });
+}
+
+const Delta* DeltaChain::find_delta_stable_since(Duration time) const {
+  return find_newest_delta(
+      deltas_, [&](const Delta* delta) { return delta->is_stable() && delta->stable_time <= time; });
+}
+
+bool DeltaChain::has_commit_after(Version base_version) const {
+  const Delta* newest = find_delta_at(kMaxCommitIndex);
+  return newest != nullptr && newest->version > base_version;
+}
+
+void DeltaChain::insert_delta(Delta& delta) {
+  pending_count_ += delta.is_pending() ? 1 : 0;
+  auto* next = find_lower_bound(deltas_, delta.version);
+  if (next == deltas_.end()) {
+    deltas_.push_back(&delta);
+  } else if ((*next)->version != delta.version) {
+    deltas_.insert(next, &delta);
+  } else if (std::exchange(*next, &delta)->is_pending()) {
+    --pending_count_;
   }
 }
 
-void DeltaChain::mark_committed(const CommitEntry& entry) {
-  const auto is_superseded = [&](const Delta& other) {
-    return other.is_pending() && other.base_version < entry.version && other.version != entry.version &&
-           other.version != entry.base_version;
-  };
-  if (erase_deltas(is_superseded)) BATCHSTORE_PROBE("delta.pending_superseded");
-  Delta* delta = find_delta(entry.version);
-  if (delta == nullptr) {
-    BATCHSTORE_PROBE("delta.commit_without_prepare");
-    delta = deltas.emplace(find_lower_bound(deltas, entry.version));
-    delta->base_version = entry.base_version;
-    delta->version = entry.version;
+void DeltaChain::mark_committed(Delta& delta, CommitIndex index) {
+  if (delta.is_pending()) {
+    delta.first_index = index;
+    --pending_count_;
   }
-  if (delta->is_stable()) return;
-  if (delta->is_pending()) delta->first_index = entry.index;
-  delta->commit_state = CommitState::kCommitted;
-  delta->last_index = std::max(delta->last_index, entry.index);
-}
-
-void DeltaChain::set_stored_version(Version version) {
-  for (Delta& delta : deltas) {
-    delta.absorption = delta.version <= version ? Absorption::kAbsorbed : Absorption::kNotAbsorbed;
-  }
+  delta.commit_state = CommitState::kCommitted;
+  delta.last_index = std::max(delta.last_index, index);
 }
 
 DeltaChain::Range DeltaChain::find_range(Version from, Version to) const {
   Range range;
-  for (auto delta = deltas.rbegin(); delta != deltas.rend() && to > from; ++delta) {
+  for (const Delta* delta : std::views::reverse(deltas_)) {
+    if (to <= from) break;
     if (delta->version != to) continue;
     if (delta->bytes.empty()) break;
-    range.push_back(&*delta);
-    to = delta->base_version;
+    range.push_back(delta);
+    to = delta->is_image ? from : delta->base_version;
   }
   if (to != from) range.clear();
   return range;
@@ -78,12 +85,12 @@ DeltaChain::Range DeltaChain::find_range(Version from, Version to) const {
 
 bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) const {
   const Range range = find_range(from, to);
-  if (range.size() < kLongRangeLength) {
-    for (const Delta* delta : range) xor_bytes(record, delta->bytes);
+  if (range.size() < kLongRangeLength || range.back()->is_image) {
+    for (const Delta* delta : std::views::reverse(range)) delta->apply_to_record(record);
     return !range.empty();
   }
   BATCHSTORE_PROBE("delta.long_range");
-  if (!cached_sum_) cached_sum_ = std::make_shared<RangeSum>();
+  if (!cached_sum_) cached_sum_ = std::make_unique<RangeSum>();
   RangeSum& sum = *cached_sum_;
   // XOR is its own inverse, so the same deltas move the cached range's end forward or back.
   Range difference = find_range(std::min(to, sum.to), std::max(to, sum.to));
@@ -96,20 +103,6 @@ bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) cons
   sum.to = to;
   xor_bytes(record, sum.bytes);
   return true;
-}
-
-Version DeltaChain::find_version_at(CommitIndex snapshot) const {
-  const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
-    return !candidate.is_pending() && candidate.first_index <= snapshot;
-  });
-  return delta == deltas.rend() ? Version{} : delta->version;
-}
-
-Version DeltaChain::find_version_stable_since(Duration time) const {
-  const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
-    return candidate.is_stable() && candidate.stable_time <= time;
-  });
-  return delta == deltas.rend() ? Version{} : delta->version;
 }
 
 }  // namespace batchstore

@@ -8,12 +8,20 @@
 
 #include <deque>
 
-#include "common/copy_on_write_array.h"
 #include "node/table_directory.h"
-#include "server/state/delta_chain.h"
-#include "server/write/write_history.h"
+#include "server/state/log_records.h"
 
 namespace batchstore {
+
+// The deltas of one log record. They share their memory, which is freed when the ledger has erased them all.
+struct DeltaBatch {
+  absl::InlinedVector<Delta, 1> deltas;  // Never reallocated.
+  AppliedWrites writes;
+  std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays): unlike a Buffer, it is not zeroed.
+  size_t retained_count = 0;
+  size_t index = 0;          // In DeltaLedger::batches_.
+  bool is_unstable = false;  // It is in DeltaLedger::unstable_batches_.
+};
 
 class DeltaLedger {
  public:
@@ -22,36 +30,44 @@ class DeltaLedger {
   // Committed deltas, in order of Delta::last_index.
   using CommitSet = absl::btree_set<std::pair<CommitIndex, DeltaId>>;
 
-  // A delta's share of the chains, of their copy during a checkpoint, and of the indexes.
+  // A delta's share of its batch, of a checkpoint's copy, and of the indexes.
   static constexpr uint64_t kOverheadBytes = 400;
 
-  struct RowChain {
-    RowKey row;
-    DeltaChain chain;  // Has no deltas if the element is unused.
+  // The deltas at one time. It may be read and destroyed on another thread.
+  struct Capture {
+    void visit_records(absl::FunctionRef<void(const DeltaRecord&)> visit) const;
+
+    std::vector<std::shared_ptr<DeltaBatch>> batches;
+    std::vector<std::pair<const Delta*, DeltaProgress>> deltas;
   };
 
   explicit DeltaLedger(size_t deduplication_capacity) : history_(deduplication_capacity) {}
 
-  void add_prepared(const RowKey& row, Delta delta);
+  // Adds each delta as pending, or gives the known one of its version its bytes and prepare epoch. Skips a
+  // delta if another version has been committed on its base.
+  void add_prepared(const PrepareRecord& record);
+  // Discards the pending deltas that the commit supersedes. The delta is missing if it was not prepared here.
   void mark_committed(const CommitEntry& entry);
   // Marks the deltas last announced at or before `index` as stable, except those of rows that `is_blocked`.
   void mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked);
   // The stored symbol of `stripe` now has these versions, by slot.
   void absorb_versions(StripeKey stripe, std::span<const Version> versions);
-  void restore_delta(const RowKey& row, Delta delta, Duration now);
+  void restore_delta(const DeltaRecord& record, Duration now);
   void erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta&)> should_erase);
   // Erases the pending deltas prepared before `settled_epoch`, in the rows that `is_open`.
   void erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open);
 
   bool has_deltas(StripeKey stripe) const { return stripes_.contains(stripe); }
   const Delta* find_delta(const DeltaId& id) const;
+  // Returns the row's record at its newest committed version, or no bytes unless that is a retained image.
+  // Requires that the row's table has no unfinished restore.
+  Bytes find_newest_image(const RowKey& row) const;
   // Returns whether add_prepared would drop the delta, because another one is committed on its base.
   bool is_superseded(const DeltaId& id, Version base_version) const;
   // Visits the deltas of stripes `first` to `last`, inclusive.
   void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
   void visit_all_deltas(DeltaVisitor visit) const;
-  // Returns all chains, in no particular order. A copy shares their memory.
-  const CopyOnWriteArray<RowChain>& get_chains() const { return chains_; }
+  Capture capture_deltas() const;
   // Hints that calls for the rows get_row(0) to get_row(row_count - 1) follow, so that their cache misses
   // overlap. The slot kEverySlot stands for a stripe's rows, with their deltas' bytes.
   void prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_t)> get_row) const;
@@ -71,6 +87,10 @@ class DeltaLedger {
   bool advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch, MutableBytes symbol) const;
   // Likewise, to each row's newest version that has been stable since `time`.
   bool advance_to_stable(const TableEntry& table, StripeId stripe, Duration time, MutableBytes symbol) const;
+  // Yields what advance_to_stable would, without the stored symbol. Returns false, with `symbol` unchanged,
+  // unless that is an image which the stored symbol certainly lacks.
+  bool build_stable_symbol(const TableEntry& table, StripeId stripe, Duration time,
+                           MutableBytes symbol) const;
 
   // Removes and returns a stripe that has waited for a fold since `time`. Call finish_fold afterwards.
   std::optional<StripeKey> pop_fold(Duration time);
@@ -90,32 +110,32 @@ class DeltaLedger {
   };
   struct StripeDeltas {
     bool awaits_fold = false;
-    absl::InlinedVector<std::pair<Slot, uint32_t>, 4> rows;  // With their indexes in chains_.
+    absl::InlinedVector<DeltaChain, 1> rows;  // None is empty.
   };
+  using Stripes = absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash>;
 
   const DeltaChain* find_chain(const RowKey& row) const;
-  void prefetch_commits(CommitSet::const_iterator commit, CommitIndex last_index) const;
-  uint32_t allocate_chain(const RowKey& row);
-  void release_chain(uint32_t index);
-  // Runs `modify` on the row's chain, keeping retained_bytes_ exact and leaving no empty chain. Then erases
-  // the deltas that are both stable and absorbed.
-  void modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify);
-  // Like modify_chain, for a change to the committed delta `id` only. Keeps the indexes below up to date.
-  void modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify);
-  // For a change that keeps the size of the delta, which must exist. Unlike modify_chain, it scans no chain.
-  Delta& edit_delta(const DeltaId& id);
-  void add_to_indexes(const RowKey& row, const Delta& delta);
-  void remove_from_indexes(const RowKey& row, const Delta& delta);
+  // Returns a batch with copies of `deltas`, none of which is retained yet. Call release_if_empty afterwards.
+  DeltaBatch& create_batch(std::span<const RowDelta> deltas, const DeltaProgress& progress);
+  void release_if_empty(DeltaBatch& batch);
+  // Returns the chain of `row`, which the caller must not leave empty.
+  DeltaChain& open_chain(const RowKey& row);
+  void add_prepared_delta(Delta& prepared);
+  void retain_delta(DeltaChain& chain, Delta& delta);
+  // For a delta that has left its chain. May free it.
+  void release_delta(Delta& delta);
+  void track_commit(const Delta& delta);
+  // Erases the deltas of `stripe` that `should_erase`, and those that are both stable and absorbed.
+  void erase_in_stripe(Stripes::iterator stripe, absl::FunctionRef<bool(const Delta&)> should_erase);
   void visit_stripe(StripeKey stripe, DeltaVisitor visit) const;
-  void queue_fold(StripeKey stripe, Duration time);
+  void queue_fold(Stripes::iterator stripe, Duration time);
   bool advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
-                    absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;
+                    absl::FunctionRef<Version(const DeltaChain&)> get_target) const;
 
-  absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash> stripes_;
-  CopyOnWriteArray<RowChain> chains_;
-  std::vector<uint32_t> unused_chains_;            // Indexes in chains_.
+  Stripes stripes_;
+  std::vector<std::shared_ptr<DeltaBatch>> batches_;           // Those with retained deltas.
+  std::vector<std::shared_ptr<DeltaBatch>> unstable_batches_;  // They include all CommitState::kCommitted.
   mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
-  CommitSet unstable_commits_;
   CommitSet missing_commits_;
   std::deque<std::pair<Duration, StripeKey>> fold_queue_;
   WriteHistory history_;

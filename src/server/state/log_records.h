@@ -20,14 +20,17 @@ enum class RecordType : uint8_t {
   kTableComplete,
   kCaughtUp,
   kVersion1Delta,
-  kHistory,
+  kVersion2History,
   kIdentity,
   kView,
-  kPrepare,
+  kVersion2Prepare,
   kProgress,
-  kDelta,
+  kVersion2Delta,
   kRestores,
   kLogStamp,
+  kPrepare,
+  kDelta,
+  kHistory,
 };
 
 // The first record of every log and checkpoint.
@@ -50,20 +53,10 @@ BATCHSTORE_DECLARE_PROTOBUF(ViewRecord);
 
 // The deltas of whole units, or a fetched delta.
 struct PrepareRecord {
-  struct Entry {
-    RowKey row;
-    Version base_version = 0;
-    Version version = 0;
-    TableId anchor_table = 0;
-    AppliedWrites writes;
-    Bytes bytes;  // Empty if an earlier record has them.
-    BATCHSTORE_FIELDS(row, base_version, version, anchor_table, writes, bytes)
-  };
-
   static constexpr RecordType kType = RecordType::kPrepare;
   Epoch epoch = 0;  // 0 for a fetched delta.
   bool may_be_absorbed = false;
-  std::vector<Entry> deltas;
+  std::vector<RowDelta> deltas;  // A delta's bytes are empty if an earlier record has them.
   BATCHSTORE_FIELDS(epoch, may_be_absorbed, deltas)
 };
 
@@ -117,19 +110,10 @@ struct CaughtUpRecord {
 // In checkpoints only.
 struct DeltaRecord {
   static constexpr RecordType kType = RecordType::kDelta;
-  RowKey row;
-  Version base_version = 0;  // This and the remaining fields are those of a Delta.
-  Version version = 0;
-  Epoch prepare_epoch = 0;
-  TableId anchor_table = 0;
-  CommitState commit_state = CommitState::kPending;
-  Absorption absorption = Absorption::kUnknown;
-  CommitIndex first_index = 0;
-  CommitIndex last_index = 0;
-  Bytes bytes;
-  AppliedWrites writes;
-  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, anchor_table, commit_state, absorption,
-                    first_index, last_index, bytes, writes)
+  RowDelta delta;
+  DeltaProgress progress;
+  BATCHSTORE_FIELDS(delta, progress.first_index, progress.last_index, progress.prepare_epoch,
+                    progress.commit_state, progress.absorption)
 };
 
 // In checkpoints only.
@@ -137,7 +121,8 @@ struct HistoryRecord {
   static constexpr RecordType kType = RecordType::kHistory;
   CommitIndex truncated_index = 0;
   std::vector<WriteHistory::Entry> entries;
-  BATCHSTORE_FIELDS(truncated_index, entries)
+  std::vector<WriteHistory::Fingerprint> fingerprints;
+  BATCHSTORE_FIELDS(truncated_index, entries, fingerprints)
 };
 
 // In checkpoints only.

@@ -1,6 +1,7 @@
 #include "server/state/replica_state.h"
 
 #include "server/state/version1_records.h"
+#include "server/state/version2_records.h"
 
 namespace batchstore {
 namespace {
@@ -109,29 +110,7 @@ void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) 
 
 void ReplicaState::apply_record(const PrepareRecord& record) {
   if (static_cast<uint32_t>(log_stamp_) != UINT32_MAX) ++log_stamp_;
-  size_t byte_count = 0;
-  for (const PrepareRecord::Entry& entry : record.deltas) byte_count += entry.bytes.size();
-  SharedBytes::Allocation allocation(byte_count);
-  for (const PrepareRecord::Entry& entry : record.deltas) {
-    ledger_.add_prepared(
-        entry.row, {.base_version = entry.base_version,
-                    .version = entry.version,
-                    .prepare_epoch = record.epoch,
-                    .anchor_table = entry.anchor_table,
-                    .absorption = record.may_be_absorbed ? Absorption::kUnknown : Absorption::kNotAbsorbed,
-                    .bytes = allocation.copy_bytes(entry.bytes),
-                    .writes = entry.writes});
-  }
-}
-
-// An optimizer state's delta has no request ids, so the write history knows only that of its parent's row.
-// Both were announced together, so once that one is stable, the ledger lacks this one only after its fold.
-bool ReplicaState::is_folded_state_delta(const DeltaId& id) const {
-  const TableEntry* table = tables_.find_table(id.row.table);
-  if (table == nullptr || table->spec.parent_id == 0 || ledger_.find_delta(id) != nullptr) return false;
-  const DeltaId parent_id{{id.row.stripe, table->spec.parent_id, id.row.slot}, id.version};
-  const Delta* parent = ledger_.find_delta(parent_id);
-  return (parent == nullptr || parent->is_stable()) && ledger_.get_history().contains_delta(parent_id);
+  ledger_.add_prepared(record);
 }
 
 void ReplicaState::apply_commits(std::span<const ProgressRecord::Commit> commits) {
@@ -140,7 +119,6 @@ void ReplicaState::apply_commits(std::span<const ProgressRecord::Commit> commits
     // A heartbeat can repeat an entry whose delta has been folded since. It must not become missing below the
     // reported durable index. Only a rejoin discards what entries have announced.
     if (index <= applied_index_ && get_stamp_epoch(index) >= member_.joined_epoch) continue;
-    if (is_folded_state_delta({row, version})) continue;
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }
 }
@@ -159,16 +137,15 @@ void ReplicaState::apply_record(const ProgressRecord& record) {
 }
 
 void ReplicaState::apply_record(const DeltaRecord& record) {
-  ledger_.restore_delta(
-      record.row,
-      {record.base_version, record.version, record.prepare_epoch, record.anchor_table, record.commit_state,
-       record.absorption, record.first_index, record.last_index, SharedBytes(record.bytes), record.writes},
-      environment_.runtime.get_time());
+  ledger_.restore_delta(record, environment_.runtime.get_time());
 }
 
 void ReplicaState::apply_record(const HistoryRecord& record) {
-  ledger_.get_history().truncate_through(record.truncated_index);
-  for (const WriteHistory::Entry& entry : record.entries) ledger_.get_history().add_entry(entry);
+  WriteHistory& history = ledger_.get_history();
+  history.truncate_through(record.truncated_index);
+  for (const WriteHistory::Entry& entry : record.entries) history.add_entry(entry);
+  for (const WriteHistory::Fingerprint fingerprint : record.fingerprints)
+    history.add_fingerprint(fingerprint);
 }
 
 bool ReplicaState::replay_record(Bytes record) {
@@ -176,7 +153,8 @@ bool ReplicaState::replay_record(Bytes record) {
   if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
                     CaughtUpRecord, RestoresRecord, HistoryRecord, LogStampRecord, version1::ViewRecord,
-                    version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord>(*this, record);
+                    version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord,
+                    version2::PrepareRecord, version2::DeltaRecord, version2::HistoryRecord>(*this, record);
 }
 
 void ReplicaState::emit_small_records(RecordSink emit_record) const {
@@ -195,7 +173,8 @@ RecordSource ReplicaState::capture_records() const {
   emit_small_records([&](Bytes record) { small_records.emplace_back(record.begin(), record.end()); });
   const WriteHistory& history = ledger_.get_history();
   return [small_records = std::move(small_records), truncated_index = history.get_truncated_index(),
-          history_ring = history.get_ring(), chains = ledger_.get_chains()](RecordSink emit_record) {
+          entries = history.get_entries(), fingerprints = history.get_fingerprints(),
+          deltas = ledger_.capture_deltas()](RecordSink emit_record) {
     for (const Buffer& record : small_records) emit_record(record);
     if (small_records.size() <= 1) return;  // The server has no view yet.
     Buffer encoded;
@@ -203,17 +182,12 @@ RecordSource ReplicaState::capture_records() const {
       encode_record(record, encoded);
       emit_record(encoded);
     };
-    for (size_t offset = 0; offset <= history_ring.size(); offset += kMaxHistoryRecordEntries)
-      emit_encoded(
-          HistoryRecord{truncated_index, history_ring.list_entries(offset, kMaxHistoryRecordEntries)});
-    for (size_t index = 0; index < chains.size(); ++index) {
-      const auto& [row, chain] = chains[index];
-      for (const Delta& delta : chain.deltas) {
-        emit_encoded(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
-                                 delta.anchor_table, delta.commit_state, delta.absorption, delta.first_index,
-                                 delta.last_index, delta.bytes, delta.writes});
-      }
+    for (size_t offset = 0; offset <= std::max(entries.size(), fingerprints.size());
+         offset += kMaxHistoryRecordEntries) {
+      emit_encoded(HistoryRecord{truncated_index, entries.list_entries(offset, kMaxHistoryRecordEntries),
+                                 fingerprints.list_entries(offset, kMaxHistoryRecordEntries)});
     }
+    deltas.visit_records(emit_encoded);
   };
 }
 

@@ -85,7 +85,6 @@ class ReplicaState {
   void emit_small_records(RecordSink emit_record) const;
   void apply_restores(const GroupView& previous, bool has_rejoined);
   void apply_commits(std::span<const ProgressRecord::Commit> commits);
-  bool is_folded_state_delta(const DeltaId& id) const;
 
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;

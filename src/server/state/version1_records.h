@@ -102,16 +102,16 @@ struct DeltaRecord {
 // A commit without an index was inferred from a later delta or a repair. A leader infers it again.
 inline batchstore::DeltaRecord migrate_record(const DeltaRecord& record) {
   const CommitState announced_state = record.is_stable ? CommitState::kStable : CommitState::kCommitted;
-  return {.row = record.row,
-          .base_version = record.base_version,
-          .version = record.version,
-          .prepare_epoch = record.prepare_epoch,
-          .commit_state = record.index == 0 ? CommitState::kPending : announced_state,
-          .absorption = record.is_absorbed ? Absorption::kAbsorbed : Absorption::kUnknown,
-          .first_index = record.index,
-          .last_index = record.index,
-          .bytes = record.bytes,
-          .writes = record.writes};
+  return {.delta = {.row = record.row,
+                    .base_version = record.base_version,
+                    .version = record.version,
+                    .writes = record.writes,
+                    .bytes = record.bytes},
+          .progress = {.first_index = record.index,
+                       .last_index = record.index,
+                       .prepare_epoch = record.prepare_epoch,
+                       .commit_state = record.index == 0 ? CommitState::kPending : announced_state,
+                       .absorption = record.is_absorbed ? Absorption::kAbsorbed : Absorption::kUnknown}};
 }
 
 }  // namespace batchstore::version1

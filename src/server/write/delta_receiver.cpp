@@ -3,24 +3,12 @@
 #include "common/bytes.h"
 
 namespace batchstore {
-namespace {
-
-PrepareRecord::Entry make_record_entry(const RowDelta& delta) {
-  return {.row = delta.row,
-          .base_version = delta.base_version,
-          .version = delta.version,
-          .anchor_table = delta.anchor_table,
-          .writes = delta.writes,
-          .bytes = delta.bytes};
-}
-
-}  // namespace
 
 bool DeltaReceiver::is_intact(const RowDelta& delta) const {
   const TableEntry* table = context_.state.get_tables().find_table(delta.row.table);
   return delta.version > delta.base_version &&
          (table == nullptr || delta.bytes.size() == table->record_bytes) &&
-         delta.hash == hash_bytes(delta.bytes);
+         (!delta.is_image || context_.environment.layout->get_parameters().is_replicated);
 }
 
 bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) const {
@@ -47,44 +35,35 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
   });
 }
 
-bool DeltaReceiver::decode_units(const Prepare& prepare) {
+std::optional<std::span<DeltaUnit>> DeltaReceiver::decode_units(const Prepare& prepare) {
   size_t count = 0;
   for (const Bytes encoded : prepare.units) {
     DeltaUnit& unit = count < units_.size() ? units_[count] : units_.emplace_back();
     ++count;
-    if (!wire::decode(encoded, unit) ||
+    if (!decode_with_hash(encoded, unit) ||
         !std::ranges::all_of(unit.deltas, [&](const RowDelta& delta) { return is_intact(delta); })) {
-      return false;
+      return std::nullopt;
     }
   }
-  units_.resize(count);
-  return true;
+  return std::span(units_).first(count);
 }
 
 bool DeltaReceiver::handle_prepare(const Prepare& prepare, ReplyCallback on_reply) {
-  if (!decode_units(prepare)) return false;
-  const DeltaLedger& ledger = context_.state.get_ledger();
-  ledger.prefetch_rows(units_.size(), [&](size_t index) {
-    return units_[index].deltas.empty() ? RowKey{} : units_[index].deltas.front().row;
-  });
+  const std::optional<std::span<DeltaUnit>> units = decode_units(prepare);
+  if (!units) return false;
   PrepareReply refusal{.reachable_epoch = context_.state.get_member().reachable_epoch,
                        .answers_datagram = prepare.is_datagram};
   PrepareReply reply = refusal;
   reply.is_durable = true;
-  std::erase_if(units_, [&](const DeltaUnit& unit) {
+  std::vector<DeltaId> new_deltas;
+  for (DeltaUnit& unit : *units) {
+    context_.state.get_ledger().prefetch_rows(unit.deltas.size(),
+                                              [&](size_t index) { return unit.deltas[index].row; });
     const bool is_accepted = can_accept(unit, prepare.applied_index);
     (is_accepted ? reply : refusal).sequences.push_back(unit.sequence);
-    return !is_accepted;
-  });
-  std::vector<DeltaId> new_deltas;
-  for (const DeltaUnit& unit : units_) add_to_record(unit, prepare.applied_index, new_deltas);
-  log_record();
-  for (const DeltaUnit& unit : units_) {
-    for (const RowDelta& delta : unit.deltas) {
-      const Delta* logged = ledger.find_delta({delta.row, delta.version});
-      BATCHSTORE_CHECK(logged != nullptr && logged->bytes.size() == delta.bytes.size());  // I1.
-    }
+    if (is_accepted) add_to_record(unit, prepare.applied_index, new_deltas);
   }
+  log_record();
   if (!refusal.sequences.empty()) on_reply(refusal);
   if (reply.sequences.empty()) return true;
   unsynced_replies_.push_back({std::move(reply), std::move(on_reply), std::move(new_deltas)});
@@ -115,11 +94,16 @@ absl::btree_set<DeltaId> DeltaReceiver::refuse_unsynced_prepares() {
 }
 
 void DeltaReceiver::log_record() {
-  if (!record_.deltas.empty()) replica_.log_record(record_);
+  if (record_.deltas.empty()) return;
+  replica_.log_record(record_);
+  for (const RowDelta& delta : record_.deltas) {
+    const Delta* logged = context_.state.get_ledger().find_delta({delta.row, delta.version});
+    BATCHSTORE_CHECK(logged != nullptr && !logged->bytes.empty());  // I1.
+  }
   record_.deltas.clear();
 }
 
-void DeltaReceiver::add_to_record(const DeltaUnit& unit, CommitIndex sender_index,
+void DeltaReceiver::add_to_record(DeltaUnit& unit, CommitIndex sender_index,
                                   std::vector<DeltaId>& new_deltas) {
   const auto is_roll_forward = [&](const RowDelta& delta) {
     return get_stamp_epoch(delta.version) != unit.epoch;
@@ -131,7 +115,7 @@ void DeltaReceiver::add_to_record(const DeltaUnit& unit, CommitIndex sender_inde
   if (record_.epoch != unit.epoch || record_.may_be_absorbed != may_be_absorbed) log_record();
   record_.epoch = unit.epoch;
   record_.may_be_absorbed = may_be_absorbed;
-  for (const RowDelta& delta : unit.deltas) {
+  for (RowDelta& delta : unit.deltas) {
     const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
     const bool has_bytes = known != nullptr && !known->bytes.empty();
     if (has_bytes && known->prepare_epoch >= unit.epoch) {
@@ -139,49 +123,53 @@ void DeltaReceiver::add_to_record(const DeltaUnit& unit, CommitIndex sender_inde
       continue;
     }
     ++status_.deltas_prepared;
-    record_.deltas.push_back(make_record_entry(delta));
     if (has_bytes) {
       BATCHSTORE_PROBE("server.prepare_logged_without_delta");
-      record_.deltas.back().bytes = {};
+      delta.bytes = {};
     } else {
       new_deltas.push_back({delta.row, delta.version});
     }
+    record_.deltas.push_back(std::move(delta));
   }
 }
 
-bool DeltaReceiver::log_fetched_deltas(std::span<const RowDelta> deltas) {
-  for (const RowDelta& delta : deltas) {
-    if (!is_intact(delta)) return false;
-    const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
-    if (known == nullptr || !known->is_missing()) continue;
-    BATCHSTORE_PROBE("server.delta_fetched");
-    ++status_.deltas_fetched;
-    replica_.log_record(PrepareRecord{.may_be_absorbed = true, .deltas = {make_record_entry(delta)}});
+bool DeltaReceiver::log_fetched_deltas(Bytes encoded_deltas) {
+  PrepareRecord record{.may_be_absorbed = true};
+  if (!decode_with_hash(encoded_deltas, record.deltas) ||
+      !std::ranges::all_of(record.deltas, [&](const RowDelta& delta) { return is_intact(delta); })) {
+    return false;
   }
-  if (!deltas.empty()) replica_.sync([] {});
+  if (record.deltas.empty()) return true;
+  std::erase_if(record.deltas, [&](const RowDelta& delta) {
+    const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
+    return known == nullptr || !known->is_missing();
+  });
+  if (!record.deltas.empty()) {
+    BATCHSTORE_PROBE("server.delta_fetched");
+    status_.deltas_fetched += record.deltas.size();
+    replica_.log_record(record);
+  }
+  replica_.sync([] {});
   return true;
 }
 
 std::optional<RowDelta> DeltaReceiver::find_row_delta(const DeltaId& id) const {
   const Delta* delta = context_.state.get_ledger().find_delta(id);
   if (delta == nullptr || delta->bytes.empty()) return std::nullopt;
-  return RowDelta{.row = id.row,
-                  .base_version = delta->base_version,
-                  .version = id.version,
-                  .writes = delta->writes,
-                  .bytes = delta->bytes,
-                  .anchor_table = delta->anchor_table,
-                  .hash = hash_bytes(delta->bytes)};
+  return delta->make_row_delta();
 }
 
 // A version names one value of a row, so the reply is right whatever this server's membership.
 bool DeltaReceiver::handle_delta_request(ConnectionId connection, const DeltaRequest& request) const {
   if (request.deltas.size() > kMaxFetchedDeltas) return false;
   DeltaReply reply;
+  std::vector<RowDelta> deltas;
   for (const DeltaId& id : request.deltas) {
     std::optional<RowDelta> delta = find_row_delta(id);
-    delta ? reply.deltas.push_back(*std::move(delta)) : reply.absent_deltas.push_back(id);
+    delta ? deltas.push_back(*std::move(delta)) : reply.absent_deltas.push_back(id);
   }
+  const Buffer encoded_deltas = encode_with_hash(deltas);
+  reply.deltas = encoded_deltas;
   context_.send(connection, reply);
   return true;
 }

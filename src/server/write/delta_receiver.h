@@ -23,7 +23,7 @@ class DeltaReceiver {
   bool handle_prepare(const Prepare& prepare, ReplyCallback on_reply);
   bool handle_prepare(ConnectionId connection, const Prepare& prepare);
   bool handle_delta_request(ConnectionId connection, const DeltaRequest& request) const;
-  bool log_fetched_deltas(std::span<const RowDelta> deltas);
+  bool log_fetched_deltas(Bytes encoded_deltas);
 
   // Makes the replies to all PREPAREs that are not durable yet refusals. Returns the deltas that this holder
   // has only from them, so that no commit can have counted it.
@@ -41,9 +41,10 @@ class DeltaReceiver {
 
   bool is_intact(const RowDelta& delta) const;
   bool can_accept(const DeltaUnit& unit, CommitIndex sender_index) const;
-  bool decode_units(const Prepare& prepare);
-  // Consecutive units share a record, and so one allocation in the ledger.
-  void add_to_record(const DeltaUnit& unit, CommitIndex sender_index, std::vector<DeltaId>& new_deltas);
+  // Returns the first units of units_.
+  std::optional<std::span<DeltaUnit>> decode_units(const Prepare& prepare);
+  // Consecutive units share a record, and so a DeltaBatch. Moves the deltas out of `unit`.
+  void add_to_record(DeltaUnit& unit, CommitIndex sender_index, std::vector<DeltaId>& new_deltas);
   void log_record();
 
   const ServerContext& context_;

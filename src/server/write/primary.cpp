@@ -10,8 +10,15 @@ namespace {
 constexpr uint64_t kMaxActiveBytes = uint64_t{16} << 20U;
 constexpr uint32_t kMinCountedHolders = 8;
 constexpr size_t kMaxBatchWrites = 1024;
+// The leader commits whole units, so one unit is by how much a group can exceed `unstable_commits`.
+constexpr size_t kMinUnstableUnits = 64;
+constexpr size_t kMaxUnusedBytes = 2 * kMaxActiveBytes / kMinCountedHolders;
 // Limits a row with concurrent writers to 4,000 PREPAREs per second: a batch per 16 ms with 64 holders.
 constexpr Duration kMergeIntervalPerHolder = std::chrono::microseconds(250);
+
+size_t count_capacity(const RowRecords& records) {
+  return records.record.capacity() + records.state_record.capacity();
+}
 
 }  // namespace
 
@@ -22,7 +29,8 @@ Primary::Primary(const ServerContext& context, RoundGate& gate, PeerReader& peer
       history_query_(history_query),
       intake_(context, status),
       loader_(context, gate, peer_reader, symbols,
-              [this](const RowLoader::Load& load, Buffer record) { finish_load(load, std::move(record)); }),
+              [this](const RowLoader::Load& load, Bytes record) { finish_load(load, record); }),
+      editor_(context.environment.layout->get_parameters().is_replicated),
       timer_(context.environment.runtime.create_timer([this] { advance_rows(); })) {}
 
 void Primary::handle_write(ConnectionId connection, const WriteRequest& request) {
@@ -48,11 +56,6 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   }
 }
 
-Primary::Row* Primary::find_row(RowId id, Phase phase) {
-  const auto entry = rows_.find(id);
-  return entry != rows_.end() && entry->second.phase == phase ? &entry->second : nullptr;
-}
-
 bool Primary::has_writable_row(TableId table, std::span<const RowWrite> writes) const {
   return std::ranges::any_of(writes, [&](const RowWrite& write) {
     const RowKey key = get_row_key(*context_.state.get_tables().find_table(table), write.row);
@@ -61,20 +64,16 @@ bool Primary::has_writable_row(TableId table, std::span<const RowWrite> writes) 
 }
 
 void Primary::refuse_blocked_writes() {
-  for (const RowId& id : blocked_rows_) {
-    const Row* row = find_row(id, Phase::kBlocked);
-    if (row != nullptr && !replicator_.can_write(row->key)) fail_row(id, ReplyCode::kBusy);
+  for (Row* row : blocked_rows_) {
+    if (row->phase == Phase::kBlocked && !replicator_.can_write(row->key)) fail_row(*row, ReplyCode::kBusy);
   }
   if (!replicator_.has_overdue_eviction()) return;
-  absl::btree_map<RowId, Row*> stalled_rows;  // Sorted, since the order of rows_ is random.
-  for (auto& [id, row] : rows_) {
-    if (row.phase == Phase::kReplicating && replicator_.awaits_eviction(row.key)) stalled_rows[id] = &row;
-  }
-  for (const auto& [id, row] : stalled_rows) {
-    const std::span<QueuedWrite> writes(row->writes);
-    for (QueuedWrite& write : writes.first(row->batch_size)) intake_.detach_write(write);
-    for (QueuedWrite& write : writes.subspan(row->batch_size)) finish_write(write, ReplyCode::kBusy);
-    row->writes.resize(row->batch_size);
+  for (Row& row : rows_) {
+    if (row.phase != Phase::kReplicating || !replicator_.awaits_eviction(row.key)) continue;
+    const std::span<QueuedWrite> writes(row.writes);
+    for (QueuedWrite& write : writes.first(row.batch_size)) intake_.detach_write(write);
+    for (QueuedWrite& write : writes.subspan(row.batch_size)) finish_write(write, ReplyCode::kBusy);
+    row.writes.resize(row.batch_size);
   }
 }
 
@@ -89,28 +88,45 @@ void Primary::set_phase(Row& row, Phase phase) {
 
 void Primary::queue_write(QueuedWrite write, uint64_t turn_offset) {
   const RowId id{write.request->operation.table, write.row};
-  const auto [entry, is_new] = rows_.try_emplace(id);
-  Row& row = entry->second;
+  const auto [entry, is_new] = rows_by_id_.try_emplace(id);
+  if (is_new) entry->second = &allocate_row(id);
+  Row& row = *entry->second;
   row.writes.push_back(std::move(write));
-  if (!is_new) return;
-  const TableDirectory& tables = context_.state.get_tables();
-  const TableEntry& table = *tables.find_table(id.first);
-  row.key = get_row_key(table, id.second);
-  row.holder_count = static_cast<uint32_t>(tables.get_holders(row.key).size());
+  if (is_new) make_waiting(row, turn_offset);
+}
+
+Primary::Row& Primary::allocate_row(RowId id) {
+  if (unused_rows_.empty()) {
+    unused_rows_.push_back(&rows_.emplace_back());
+    rows_.back().index = static_cast<uint32_t>(rows_.size() - 1);
+  }
+  Row& row = *unused_rows_.back();
+  unused_rows_.pop_back();
+  unused_bytes_ -= count_capacity(row.records);
+  const Layout& layout = *context_.environment.layout;
+  const TableEntry& table = *context_.state.get_tables().find_table(id.first);
+  const RowLocation location = table.placement.locate_row(id.second);
+  row.key = {location.stripe, id.first, location.slot};
+  row.row = id.second;
+  row.row_class = location.pattern * layout.get_parameters().slot_count + location.slot;
+  row.holder_count = static_cast<uint32_t>(layout.get_holders(location.pattern, location.slot).size());
   row.active_cost =
       (table.record_bytes + kWriteOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
-  if (auto& recent = get_recent_entry(id); recent.first == id) row.records = std::exchange(recent, {}).second;
-  make_waiting(id, row, turn_offset);
+  if (auto& recent = get_recent_entry(id); recent.first == id) {
+    std::swap(row.records, recent.second);
+    recent.first = {};
+  }
+  return row;
 }
 
-void Primary::make_waiting(RowId id, Row& row, uint64_t turn_offset) {
+void Primary::make_waiting(Row& row, uint64_t turn_offset) {
   row.turn = current_turn_ + 1 + turn_offset;
-  queue_row(id, row);
+  queue_row(row);
 }
 
-void Primary::queue_row(RowId id, Row& row) {
+void Primary::queue_row(Row& row) {
   set_phase(row, Phase::kWaiting);
-  waiting_rows_.push({row.turn, id});
+  waiting_rows_.push({row.turn, row.index});
   schedule_progress({});
 }
 
@@ -124,27 +140,25 @@ void Primary::start_epoch(bool is_continuous) {
       recent = {};
     }
   }
-  absl::btree_map<RowId, ReplyCode> lost_rows;  // Sorted, since the order of rows_ is random.
-  for (auto& [id, row] : rows_) {
-    if (row.phase == Phase::kReplicating) continue;
+  for (Row& row : rows_) {
+    if (row.phase == Phase::kUnused || row.phase == Phase::kReplicating) continue;
     if (const ReplyCode code = check_row(context_, row.key); code != ReplyCode::kOk) {
-      lost_rows.emplace(id, code);
+      fail_row(row, code);
     } else if (!is_continuous) {
-      row.records = {};
-      if (row.phase == Phase::kLoading) make_waiting(id, row);
+      row.records.clear_records();
+      if (row.phase == Phase::kLoading) make_waiting(row);
     }
   }
-  for (const auto& [id, code] : lost_rows) fail_row(id, code);
   schedule_progress({});
 }
 
 void Primary::resume_blocked_rows() {
-  for (const RowId& id : std::exchange(blocked_rows_, {})) {
-    if (Row* row = find_row(id, Phase::kBlocked)) queue_row(id, *row);
+  for (Row* row : std::exchange(blocked_rows_, {})) {
+    if (row->phase == Phase::kBlocked) queue_row(*row);
   }
   if (!replicator_.has_overdue_eviction()) return;
-  // The PREPARE bytes stay bounded, because prepare_row refuses further rows that await an eviction.
-  for (auto& [id, row] : rows_) {
+  // The PREPARE bytes stay bounded, because admit_row refuses further rows that await an eviction.
+  for (Row& row : rows_) {
     if (row.counted_cost != 0 && replicator_.awaits_eviction(row.key))
       active_bytes_ -= std::exchange(row.counted_cost, 0);
   }
@@ -169,32 +183,29 @@ bool Primary::has_capacity() const {
 void Primary::advance_rows() {
   const Duration now = context_.get_time();
   while (!merging_rows_.empty() && merging_rows_.begin()->first <= now) {
-    const RowId id = merging_rows_.extract(merging_rows_.begin()).mapped();
-    if (Row* row = find_row(id, Phase::kMerging)) make_waiting(id, *row);
+    Row& row = *merging_rows_.extract(merging_rows_.begin()).mapped();
+    if (row.phase == Phase::kMerging) make_waiting(row);
   }
   timer_deadline_ = Duration::max();
   start_paced_rows(now);
   while (!waiting_rows_.empty() && has_capacity()) {
-    const auto [turn, id] = waiting_rows_.top();
+    const auto [turn, index] = waiting_rows_.top();
     waiting_rows_.pop();
-    Row* row = find_row(id, Phase::kWaiting);
-    if (row == nullptr) continue;
+    Row& row = rows_[index];
+    if (row.phase != Phase::kWaiting) continue;
+    const bool is_paced = row.writes.front().request->is_single_row_call;
+    const bool is_admitted = is_paced ? replicator_.can_write(row.key) : admit_row(row, now);
     // A blocked row keeps its turn, and a request that arrives meanwhile must not queue behind all of them.
-    if (turn > current_turn_ && replicator_.can_write(row->key)) current_turn_ = turn;
-    if (row->writes.front().request->is_single_row_call) {
-      set_phase(*row, Phase::kPaced);
-      paced_rows_.push_back(id);
+    if (is_admitted) current_turn_ = std::max(current_turn_, turn);
+    if (is_paced) {
+      set_phase(row, Phase::kPaced);
+      paced_rows_.push_back(&row);
       start_paced_rows(now);
-    } else if (prepare_row(id, *row)) {
-      make_loaded(id, *row);
+    } else if (is_admitted && load_records(row)) {
+      make_loaded(row, now);
     }
   }
-  if (loading_count_ == 0 || loaded_rows_deadline_ <= now) {
-    for (const RowId& id : std::exchange(loaded_rows_, {})) {
-      if (Row* row = find_row(id, Phase::kLoaded); row != nullptr && prepare_row(id, *row))
-        start_batch(id, *row);
-    }
-  }
+  if (loading_count_ == 0 || loaded_rows_deadline_ <= now) start_units(now);
   if (!waiting_rows_.empty() && has_capacity()) schedule_progress({});
   if (!paced_rows_.empty() && has_capacity()) schedule_progress(pacing_time_);
   if (!loaded_rows_.empty()) schedule_progress(loaded_rows_deadline_);
@@ -204,26 +215,23 @@ void Primary::advance_rows() {
 void Primary::start_paced_rows(Duration now) {
   WritePacer& pacer = replicator_.get_pacer();
   for (; !paced_rows_.empty() && has_capacity(); paced_rows_.pop_front()) {
-    const RowId id = paced_rows_.front();
-    Row* row = find_row(id, Phase::kPaced);
-    if (row == nullptr) continue;
+    Row& row = *paced_rows_.front();
+    if (row.phase != Phase::kPaced) continue;
     pacing_time_ = pacer.get_start_time();
     if (pacing_time_ > now) return BATCHSTORE_PROBE("primary.batch_paced");
-    if (prepare_row(id, *row)) make_loaded(id, *row);
-    const auto entry = rows_.find(id);
-    if (entry != rows_.end() && entry->second.phase >= Phase::kLoading) pacer.record_start(now);
+    if (!admit_row(row, now)) continue;
+    if (load_records(row)) make_loaded(row, now);
+    pacer.record_start(now);
   }
 }
 
-void Primary::make_loaded(RowId id, Row& row) {
+void Primary::make_loaded(Row& row, Duration now) {
   set_phase(row, Phase::kLoaded);
-  if (loaded_rows_.empty())
-    loaded_rows_deadline_ = context_.get_time() + context_.get_timing().get_retry_delay();
-  loaded_rows_.push_back(id);
+  if (loaded_rows_.empty()) loaded_rows_deadline_ = now + context_.get_timing().get_retry_delay();
+  loaded_rows_.push_back(&row);
 }
 
-void Primary::drop_expired_writes(Row& row) {
-  const Duration now = context_.get_time();
+void Primary::drop_expired_writes(Row& row, Duration now) {
   const auto expired = std::ranges::remove_if(row.writes, [&](QueuedWrite& write) {
     if (write.request->deadline > now) return false;
     BATCHSTORE_PROBE("primary.expired_write_dropped");
@@ -233,10 +241,10 @@ void Primary::drop_expired_writes(Row& row) {
   if (!expired.empty()) row.writes.erase(expired.begin(), expired.end());
 }
 
-bool Primary::prepare_row(RowId id, Row& row) {
-  drop_expired_writes(row);
+bool Primary::admit_row(Row& row, Duration now) {
+  drop_expired_writes(row, now);
   if (row.writes.empty()) {
-    retire_row(id);
+    retire_row(row);
     return false;
   }
   const TableId state_table = row.writes.front().request->operation.get_state_table();
@@ -248,45 +256,88 @@ bool Primary::prepare_row(RowId id, Row& row) {
   }
   if (code == ReplyCode::kOk && replicator_.awaits_eviction(row.key)) code = ReplyCode::kUnavailable;
   if (code != ReplyCode::kOk) {
-    fail_row(id, code);
-  } else if (!replicator_.can_write(row.key) || (state_table != 0 && !replicator_.can_write(state_key))) {
-    set_phase(row, Phase::kBlocked);
-    blocked_rows_.push_back(id);
-  } else if (row.records.record.empty() || (state_table != 0 && state_table != row.records.state_table)) {
-    set_phase(row, Phase::kLoading);
-    row.load_id = ++last_load_id_;
-    loader_.start_load({.key = row.records.record.empty() ? row.key : state_key,
-                        .row = id.second,
-                        .written_table = id.first,
-                        .id = row.load_id});
-  } else {
-    return true;
+    fail_row(row, code);
+    return false;
   }
+  if (replicator_.can_write(row.key) && (state_table == 0 || replicator_.can_write(state_key))) return true;
+  set_phase(row, Phase::kBlocked);
+  blocked_rows_.push_back(&row);
   return false;
 }
 
-void Primary::finish_load(const RowLoader::Load& load, Buffer record) {
-  const RowId id{load.written_table, load.row};
-  Row* row = find_row(id, Phase::kLoading);
-  if (row == nullptr || row->load_id != load.id) return;
-  schedule_progress({});
-  // A version from a later epoch shows that the row has had another primary since.
-  if (record.empty() || get_stamp_epoch(read_trailer(record).version) > context_.get_epoch()) {
-    return fail_row(id, ReplyCode::kUnavailable);
-  }
-  if (load.key == row->key) {
-    row->records.record = std::move(record);
-  } else {
-    row->records.state_table = load.key.table;
-    row->records.state_record = std::move(record);
-  }
-  if (prepare_row(id, *row)) make_loaded(id, *row);
+bool Primary::load_records(Row& row) {
+  const auto load_record = [&](const RowKey& key, Buffer& record) {
+    const Bytes image = context_.state.has_unfinished_restore(key.table)
+                            ? Bytes()
+                            : context_.state.get_ledger().find_newest_image(key);
+    if (!image.empty()) {
+      record.assign(image.begin(), image.end());
+      return true;
+    }
+    set_phase(row, Phase::kLoading);
+    row.load_id = ++last_load_id_;
+    loader_.start_load({.key = key, .row = row.row, .row_index = row.index, .id = row.load_id});
+    return false;
+  };
+  RowRecords& records = row.records;
+  if (records.record.empty() && !load_record(row.key, records.record)) return false;
+  const TableId state_table = row.writes.front().request->operation.get_state_table();
+  if (state_table == 0 || state_table == records.state_table) return true;
+  if (!load_record({row.key.stripe, state_table, row.key.slot}, records.state_record)) return false;
+  records.state_table = state_table;
+  return true;
 }
 
-void Primary::start_batch(RowId id, Row& row) {
+void Primary::finish_load(const RowLoader::Load& load, Bytes record) {
+  Row& row = rows_[load.row_index];
+  if (row.phase != Phase::kLoading || row.load_id != load.id) return;
+  schedule_progress({});
+  // A version from a later epoch shows that the row has had another primary since.
+  if (record.empty() || get_stamp_epoch(read_trailer(record).version) > context_.get_epoch())
+    return fail_row(row, ReplyCode::kUnavailable);
+  (load.key == row.key ? row.records.record : row.records.state_record).assign(record.begin(), record.end());
+  if (load.key != row.key) row.records.state_table = load.key.table;
+  const bool needs_state =
+      row.writes.front().request->operation.get_state_table() != 0 && load.key == row.key;
+  const Duration now = context_.get_time();
+  if (!needs_state || (admit_row(row, now) && load_records(row))) make_loaded(row, now);
+}
+
+void Primary::start_units(Duration now) {
+  const auto get_unit_key = [](const Row* row) { return std::pair(row->key.table, row->row_class); };
+  const auto is_lone = [](const Row* row) { return row->writes.front().request->is_single_row_call; };
+  std::vector<Row*> rows = std::exchange(loaded_rows_, {});
+  std::ranges::stable_sort(rows, {}, get_unit_key);
+  min_shared_version_ = make_stamp(context_.get_epoch(), version_counter_) + 1;
+  const size_t max_delta_count = context_.environment.config.limits.unstable_commits / kMinUnstableUnits + 1;
+  uint64_t unit_bytes = 0;
+  std::pair<TableId, RowClass> unit_key;
+  for (Row* row : rows) {
+    if (row->phase != Phase::kLoaded) continue;
+    // The unit of a single-row call must fit into a datagram.
+    const bool is_lone_row = is_lone(row);
+    if (std::exchange(unit_key, get_unit_key(row)) != get_unit_key(row) || is_lone_row ||
+        unit_bytes >= kFullWriteMessageBytes || editor_.get_deltas().size() >= max_delta_count) {
+      start_unit();
+      unit_bytes = 0;
+    }
+    if (!admit_row(*row, now) || !load_records(*row)) continue;
+    std::vector<Row*>* unit_rows = apply_batch(*row);
+    if (unit_rows == nullptr) continue;
+    set_phase(*row, Phase::kReplicating);
+    unit_rows->push_back(row);
+    if (unit_rows == &edited_rows_) row->merge_deadline = now + kMergeIntervalPerHolder * row->holder_count;
+    unit_bytes += is_lone_row ? kFullWriteMessageBytes
+                              : kWriteOverheadBytes + row->records.record.size() +
+                                    (row->records.state_table == 0 ? 0 : row->records.state_record.size());
+  }
+  start_unit();
+}
+
+std::vector<Primary::Row*>* Primary::apply_batch(Row& row) {
   const TableId batch_state_table = row.writes.front().request->operation.get_state_table();
-  const TableEntry& table = *context_.state.get_tables().find_table(id.first);
-  editor_.start_edit(table, id.second, row.records);
+  const TableEntry& table = *context_.state.get_tables().find_table(row.key.table);
+  editor_.start_edit(table, row.row, row.records);
   row.batch_size = 0;
   auto* write = row.writes.begin();
   for (; write != row.writes.end() && row.batch_size < kMaxBatchWrites; ++write) {
@@ -299,25 +350,44 @@ void Primary::start_batch(RowId id, Row& row) {
       finish_write(*write, code);
       continue;
     }
-    BATCHSTORE_CHECK(++version_counter_ != 0);
-    editor_.apply_write(*write, make_stamp(context_.get_epoch(), version_counter_));
-    std::swap(row.writes[row.batch_size++], *write);
+    editor_.apply_write(*write, choose_version(*write->request));
+    if (QueuedWrite& next = row.writes[row.batch_size++]; &next != write) next = std::move(*write);
   }
-  row.writes.erase(row.writes.begin() + row.batch_size, write);
-  if (row.batch_size == 0) return row.writes.empty() ? retire_row(id) : make_waiting(id, row);
+  if (row.writes.begin() + row.batch_size != write)
+    row.writes.erase(row.writes.begin() + row.batch_size, write);
+  if (row.batch_size != 0) return editor_.finish_edit(row.key) ? &edited_rows_ : &refused_rows_;
+  row.writes.empty() ? retire_row(row) : make_waiting(row);
+  return nullptr;
+}
 
-  set_phase(row, Phase::kReplicating);
-  Replicator::ResultCallback on_result = [this, &row](Replicator::Outcome outcome) {
-    finish_batch(row, outcome);
-  };
-  const std::span<const RowDelta> deltas = editor_.finish_edit(row.key);
-  // A refusal reveals the row's state too, so a deposed primary must not give one.
-  if (deltas.empty()) {
-    replicator_.get_pacer().record_refusal();
-    return replicator_.confirm_epoch(row.key, std::move(on_result));
+// The rows of a request share a version, and so the entries of the WriteHistory. A row has one batch per
+// start_units, so no aborted delta of it has that version.
+Version Primary::choose_version(QueuedRequest& request) {
+  if (request.version < min_shared_version_ || request.version <= editor_.get_version()) {
+    BATCHSTORE_CHECK(++version_counter_ != 0);
+    request.version = make_stamp(context_.get_epoch(), version_counter_);
   }
-  row.merge_deadline = context_.get_time() + kMergeIntervalPerHolder * row.holder_count;
-  replicator_.replicate_deltas(deltas, row.writes.front().request->is_single_row_call, std::move(on_result));
+  return request.version;
+}
+
+void Primary::start_unit() {
+  const auto make_callback = [this](std::vector<Row*>& rows) -> Replicator::ResultCallback {
+    return [this, rows = std::exchange(rows, {})](Replicator::Outcome outcome) {
+      const Duration now = context_.get_time();
+      for (Row* row : rows) finish_batch(*row, outcome, now);
+    };
+  };
+  if (!edited_rows_.empty()) {
+    const bool is_lone =
+        edited_rows_.size() == 1 && edited_rows_.front()->writes.front().request->is_single_row_call;
+    replicator_.replicate_deltas(editor_.get_deltas(), is_lone, make_callback(edited_rows_));
+    editor_.clear_deltas();
+  }
+  if (refused_rows_.empty()) return;
+  // A refusal reveals the row's state too, so a deposed primary must not give one.
+  replicator_.get_pacer().record_refusal();
+  const RowKey key = refused_rows_.front()->key;
+  replicator_.confirm_epoch(key, make_callback(refused_rows_));
 }
 
 bool Primary::answer_from_history(QueuedWrite& write, const RowKey& key) {
@@ -349,8 +419,7 @@ void Primary::finish_query(QueuedWrite write, const HistoryReply& reply) {
   queue_write(std::move(write), 0);
 }
 
-void Primary::finish_batch(Row& row, Replicator::Outcome outcome) {
-  const RowId id{row.key.table, row.writes.front().row};
+void Primary::finish_batch(Row& row, Replicator::Outcome outcome, Duration now) {
   const std::span batch(row.writes.data(), row.batch_size);
   if (outcome !=
       Replicator::Outcome::kCommitted) {  // The write history tells later which writes were applied.
@@ -360,39 +429,50 @@ void Primary::finish_batch(Row& row, Replicator::Outcome outcome) {
       write.result.is_in_doubt |=
           outcome == Replicator::Outcome::kInDoubt && write.result.code == ReplyCode::kOk;
     }
-    row.records = {};
-    return make_waiting(id, row);
+    row.records.clear_records();
+    return make_waiting(row);
   }
-  for (const QueuedWrite& write : batch) intake_.finish_write(write);
-  row.writes.erase(row.writes.begin(), row.writes.begin() + row.batch_size);
+  for (const QueuedWrite& write : batch) intake_.finish_write(write, now);
   schedule_progress({});
-  if (row.writes.empty()) return retire_row(id);
+  if (row.batch_size == row.writes.size()) return retire_row(row);
+  row.writes.erase(row.writes.begin(), row.writes.begin() + row.batch_size);
   // Of the compare-and-sets in a batch only one can succeed, so they gain nothing from a delay.
-  if (row.merge_deadline <= context_.get_time() || row.writes.size() >= kMaxBatchWrites ||
+  if (row.merge_deadline <= now || row.writes.size() >= kMaxBatchWrites ||
       row.writes.front().request->operation.kind == WriteKind::kCompareAndSet) {
-    return make_waiting(id, row);
+    return make_waiting(row);
   }
   BATCHSTORE_PROBE("primary.batch_delayed_to_merge");
   set_phase(row, Phase::kMerging);
-  merging_rows_.emplace(row.merge_deadline, id);
+  merging_rows_.emplace(row.merge_deadline, &row);
 }
 
-void Primary::retire_row(RowId id) {
-  auto entry = rows_.extract(id);
-  set_phase(entry.mapped(), Phase::kWaiting);
-  get_recent_entry(id) = {id, std::move(entry.mapped().records)};
+void Primary::retire_row(Row& row) {
+  auto& recent = get_recent_entry(row.get_id());
+  recent.first = row.get_id();
+  std::swap(recent.second, row.records);
+  release_row(row);
 }
 
-void Primary::fail_row(RowId id, ReplyCode code) {
-  auto entry = rows_.extract(id);
-  set_phase(entry.mapped(), Phase::kWaiting);
-  for (QueuedWrite& write : entry.mapped().writes) finish_write(write, code);
+void Primary::fail_row(Row& row, ReplyCode code) {
+  for (QueuedWrite& write : row.writes) finish_write(write, code);
+  release_row(row);
+}
+
+void Primary::release_row(Row& row) {
+  set_phase(row, Phase::kUnused);
+  rows_by_id_.erase(row.get_id());
+  row.writes.clear();
+  row.records.clear_records();
+  row.merge_deadline = {};
+  if (unused_bytes_ + count_capacity(row.records) > kMaxUnusedBytes) row.records = {};
+  unused_bytes_ += count_capacity(row.records);
+  unused_rows_.push_back(&row);
 }
 
 void Primary::finish_write(QueuedWrite& write, ReplyCode code, Version version) {
   write.result.code = code;
   write.result.version = version;
-  intake_.finish_write(write);
+  intake_.finish_write(write, context_.get_time());
 }
 
 std::pair<Primary::RowId, RowRecords>& Primary::get_recent_entry(RowId id) {

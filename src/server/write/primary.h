@@ -1,8 +1,9 @@
-// Orders the writes of the rows for which this server is the primary. A row has one batch in flight; the
-// writes that queue behind it are merged into the next delta, each with its own version.
+// Orders the writes of the rows for which this server is the primary. A row is in at most one unit at a time;
+// the writes that queue behind it are merged into its next delta, each with its own version. The rows that
+// become ready together share one unit per table and RowClass.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <queue>
@@ -29,9 +30,10 @@ class Primary {
  private:
   using RowId = std::pair<TableId, uint64_t>;
 
-  // Each phase but kLoading and kReplicating has a list of rows below. An entry is ignored if its row has
-  // been erased or is in another phase.
+  // The phases from kWaiting to kMerging, and kLoaded, have a list of rows below. An entry is ignored if its
+  // row is in another phase.
   enum class Phase : uint8_t {
+    kUnused,
     kWaiting,  // For capacity.
     kPaced,    // Has a single-row call first, and waits for the WritePacer.
     kBlocked,  // Not Replicator::can_write.
@@ -41,9 +43,15 @@ class Primary {
     kLoaded,  // Waits for the other loads, so that the rows share their PREPAREs and syncs.
     kReplicating,
   };
+  // Rows are reused, with the memory of their records.
   struct Row {
+    RowId get_id() const { return {key.table, row}; }
+
     RowKey key;
-    Phase phase = Phase::kWaiting;
+    uint64_t row = 0;
+    uint32_t index = 0;  // In rows_.
+    RowClass row_class = 0;
+    Phase phase = Phase::kUnused;
     absl::InlinedVector<QueuedWrite, 1> writes;
     size_t batch_size = 0;  // kReplicating: the first `writes`, which are in flight.
     RowRecords records;     // After that batch. Empty if not loaded.
@@ -57,35 +65,43 @@ class Primary {
   // The k-th row of a request starts k turns after the request's arrival, so requests are served round-robin.
   struct WaitingRow {
     uint64_t turn = 0;
-    RowId id;
+    uint32_t index = 0;
     auto operator<=>(const WaitingRow&) const = default;
   };
 
-  Row* find_row(RowId id, Phase phase);
   bool has_writable_row(TableId table, std::span<const RowWrite> writes) const;
   // Answers the queued writes of the rows that cannot be written with kBusy. Batches in flight continue.
   void refuse_blocked_writes();
   void set_phase(Row& row, Phase phase);
   void queue_write(QueuedWrite write, uint64_t turn_offset);
-  void make_waiting(RowId id, Row& row, uint64_t turn_offset = 0);
-  void queue_row(RowId id, Row& row);
-  void make_loaded(RowId id, Row& row);
+  Row& allocate_row(RowId id);
+  void make_waiting(Row& row, uint64_t turn_offset = 0);
+  void queue_row(Row& row);
+  void make_loaded(Row& row, Duration now);
   void schedule_progress(Duration time);
   void advance_rows();
   void start_paced_rows(Duration now);
   bool has_capacity() const;
   // Requires that the row has no batch in flight.
-  void drop_expired_writes(Row& row);
-  // Returns whether the row's next batch can start. Otherwise starts a load, or blocks or erases the row.
-  bool prepare_row(RowId id, Row& row);
-  void finish_load(const RowLoader::Load& load, Buffer record);
-  void start_batch(RowId id, Row& row);
+  void drop_expired_writes(Row& row, Duration now);
+  // Returns whether the row may be written now. Otherwise blocks or releases it.
+  bool admit_row(Row& row, Duration now);
+  // Returns whether the row has the records that its next batch needs. Otherwise starts a load.
+  bool load_records(Row& row);
+  void finish_load(const RowLoader::Load& load, Bytes record);
+  void start_units(Duration now);
+  // Applies the row's next batch of writes. Returns the list that the row joins, or null if it has no batch.
+  std::vector<Row*>* apply_batch(Row& row);
+  Version choose_version(QueuedRequest& request);
+  // Replicates edited_rows_, and confirms refused_rows_.
+  void start_unit();
   // Returns whether `write` was answered from the write history, or moved to a query in peers' histories.
   bool answer_from_history(QueuedWrite& write, const RowKey& key);
   void finish_query(QueuedWrite write, const HistoryReply& reply);
-  void finish_batch(Row& row, Replicator::Outcome outcome);
-  void retire_row(RowId id);
-  void fail_row(RowId id, ReplyCode code);
+  void finish_batch(Row& row, Replicator::Outcome outcome, Duration now);
+  void retire_row(Row& row);
+  void fail_row(Row& row, ReplyCode code);
+  void release_row(Row& row);
   void finish_write(QueuedWrite& write, ReplyCode code, Version version = 0);
   std::pair<RowId, RowRecords>& get_recent_entry(RowId id);
 
@@ -98,14 +114,20 @@ class Primary {
   std::unique_ptr<Timer> timer_;
   Duration timer_deadline_ = Duration::max();
 
-  absl::node_hash_map<RowId, Row> rows_;
+  std::deque<Row> rows_;
+  absl::flat_hash_map<RowId, Row*> rows_by_id_;  // Those that are in use.
+  std::vector<Row*> unused_rows_;
+  size_t unused_bytes_ = 0;  // The capacity of their records.
   std::priority_queue<WaitingRow, std::vector<WaitingRow>, std::greater<>> waiting_rows_;
   uint64_t current_turn_ = 0;
-  std::deque<RowId> paced_rows_;
+  std::deque<Row*> paced_rows_;
   Duration pacing_time_{};  // When the first of them may start.
-  std::vector<RowId> blocked_rows_;
-  absl::btree_multimap<Duration, RowId> merging_rows_;
-  std::vector<RowId> loaded_rows_;
+  std::vector<Row*> blocked_rows_;
+  absl::btree_multimap<Duration, Row*> merging_rows_;
+  std::vector<Row*> loaded_rows_;
+  // These two are used only during start_units. A refused row's batch has no delta.
+  std::vector<Row*> edited_rows_;
+  std::vector<Row*> refused_rows_;
   Duration loaded_rows_deadline_{};
   uint64_t active_bytes_ = 0;
   size_t loading_count_ = 0;
@@ -114,6 +136,7 @@ class Primary {
   std::array<std::pair<RowId, RowRecords>, 128> recent_records_;
   uint64_t last_load_id_ = 0;
   uint32_t version_counter_ = 0;
+  Version min_shared_version_ = 0;  // The lowest that the current start_units has chosen.
 };
 
 }  // namespace batchstore

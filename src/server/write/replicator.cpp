@@ -47,14 +47,10 @@ bool Replicator::has_all_commits(const RowKey& row) const {
 }
 
 void Replicator::replicate_deltas(std::span<const RowDelta> deltas, bool is_lone, ResultCallback on_result) {
-  const RowDelta& anchor = deltas.front();
-  BATCHSTORE_CHECK(context_.state.is_primary(anchor.row));  // I4.
-  Deltas unit(deltas.begin(), deltas.end());
-  for (RowDelta& delta : unit) {
-    BATCHSTORE_CHECK(has_all_commits(delta.row) && delta.version == anchor.version);  // I3.
-    delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
-  }
-  Unit& started = start_unit(anchor.row, std::move(unit), false, std::move(on_result));
+  const RowKey& row = deltas.front().row;
+  BATCHSTORE_CHECK(context_.state.is_primary(row));                                   // I4.
+  for (const RowDelta& delta : deltas) BATCHSTORE_CHECK(has_all_commits(delta.row));  // I3.
+  Unit& started = start_unit(row, deltas, false, std::move(on_result));
   started.is_lone = started.may_use_datagrams = is_lone;
 }
 
@@ -62,26 +58,25 @@ void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
   start_unit(row, {}, false, std::move(on_result));
 }
 
-Replicator::Unit& Replicator::start_unit(const RowKey& row, Deltas deltas, bool is_roll_forward,
-                                         ResultCallback on_result) {
-  DeltaUnit prepared{
-      .sequence = next_sequence_++, .epoch = context_.get_epoch(), .deltas = std::move(deltas)};
-  Unit& unit = units_[prepared.sequence] = {.commit = {.sequence = prepared.sequence,
-                                                       .prepare_epoch = prepared.epoch,
-                                                       .is_roll_forward = is_roll_forward},
-                                            .row = row,
-                                            .start_time = context_.get_time(),
-                                            .on_result = std::move(on_result)};
-  if (prepared.deltas.empty()) {
+Replicator::Unit& Replicator::start_unit(const RowKey& row, std::span<const RowDelta> deltas,
+                                         bool is_roll_forward, ResultCallback on_result) {
+  const uint64_t sequence = next_sequence_++;
+  Unit& unit = units_[sequence] = {.commit = {.sequence = sequence,
+                                              .prepare_epoch = context_.get_epoch(),
+                                              .is_roll_forward = is_roll_forward},
+                                   .row = row,
+                                   .start_time = context_.get_time(),
+                                   .on_result = std::move(on_result)};
+  if (deltas.empty()) {
     request_commit_if_ready(unit);
     return unit;
   }
-  for (RowDelta& delta : prepared.deltas) {
-    delta.hash = hash_bytes(delta.bytes);
+  unit.commit.entries.reserve(deltas.size());
+  for (const RowDelta& delta : deltas) {
     unit.commit.entries.push_back(
         {.row = delta.row, .base_version = delta.base_version, .version = delta.version});
   }
-  unit.encoded_deltas = wire::encode(prepared);
+  unit.encoded_deltas = encode_with_hash(sequence, unit.commit.prepare_epoch, deltas);  // As a DeltaUnit.
   unit.holders = context_.state.get_tables().get_holders(row);
   unit_bytes_ += unit.count_bytes();
   send_timer_->set_deadline({});
@@ -269,13 +264,14 @@ void Replicator::abort_units(absl::FunctionRef<bool(const Unit&)> should_abort, 
 // An abort would leave the row's delta in doubt, and no retry could settle it without the state.
 void Replicator::remove_dropped_state(Unit& unit) {
   auto& entries = unit.commit.entries;
-  if (unit.commit.is_roll_forward || entries.size() < 2 || !is_row_dropped(entries.back().row)) return;
+  const auto is_dropped = [&](const auto& delta) { return is_row_dropped(delta.row); };
+  if (unit.commit.is_roll_forward || std::ranges::none_of(entries, is_dropped)) return;
   DeltaUnit prepared;
-  BATCHSTORE_CHECK(wire::decode(unit.encoded_deltas, prepared));
-  prepared.deltas.pop_back();
-  entries.pop_back();
+  BATCHSTORE_CHECK(decode_with_hash(unit.encoded_deltas, prepared));
+  std::erase_if(prepared.deltas, is_dropped);
+  entries.erase(std::ranges::remove_if(entries, is_dropped).begin(), entries.end());
   unit_bytes_ -= unit.count_bytes();
-  unit.encoded_deltas = wire::encode(prepared);
+  unit.encoded_deltas = encode_with_hash(prepared);
   unit_bytes_ += unit.count_bytes();
 }
 
@@ -328,7 +324,7 @@ void Replicator::start_roll_forwards() {
   for (const auto& [sequence, unit] : units_) {
     for (const CommitEntry& entry : unit.commit.entries) started_rows.insert(entry.row);
   }
-  absl::btree_map<DeltaId, Deltas> deltas_by_anchor;
+  absl::btree_map<DeltaId, std::vector<RowDelta>> deltas_by_anchor;
   for (DeltaId id : context_.session.get_admission().roll_forwards) {
     std::optional<RowDelta> delta = receiver_.find_row_delta(id);
     // The leader has counted the reply of an earlier process. A new session corrects that.
@@ -341,7 +337,7 @@ void Replicator::start_roll_forwards() {
     BATCHSTORE_PROBE("recovery.delta_rolled_forward");
     const RowKey row = deltas.front().row;
     // Lookups wait for these rows, and after single-row writes the primary has no stream to their holders.
-    start_unit(row, std::move(deltas), true, [](Outcome) {}).may_use_datagrams =
+    start_unit(row, deltas, true, [](Outcome) {}).may_use_datagrams =
         deltas_by_anchor.size() <= kMaxUnansweredDatagrams;
   }
 }

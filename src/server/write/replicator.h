@@ -28,11 +28,12 @@ class Replicator {
   // the leader admits writes to its table. Only then may the primary load the row or start one of the next
   // two calls.
   bool can_write(const RowKey& row) const;
-  // Commits `deltas`, which have the same stripe, slot, holders and version, together or not at all. Fills in
-  // their anchor_table and hash. A row has at most one call in progress. `is_lone` says that the client sent
-  // no other row at the same time, so that the holders get no burst.
+  // Commits `deltas` as one DeltaUnit. The first is not that of an optimizer state. A row has at most one
+  // call in progress. `is_lone` says that the client sent no other row at the same time, so that the holders
+  // get no burst.
   void replicate_deltas(std::span<const RowDelta> deltas, bool is_lone, ResultCallback on_result);
-  // Yields kCommitted if this server was the only primary of `row` at some time after the call.
+  // Yields kCommitted if this server was the only primary of the rows of `row`'s class at some time after the
+  // call.
   void confirm_epoch(const RowKey& row, ResultCallback on_result);
 
   // Aborts the units of rows that this server can no longer write, or all unless the session `is_continuous`.
@@ -53,7 +54,6 @@ class Replicator {
   }
 
  private:
-  using Deltas = decltype(DeltaUnit::deltas);
   struct Unit {
     CommitUnit commit;
     RowKey row;  // Of the first delta.
@@ -74,7 +74,8 @@ class Replicator {
   // Returns the active peers for which a unit has waited `min_duration` or longer.
   PositionSet find_awaited_holders(Duration min_duration) const;
   bool has_all_commits(const RowKey& row) const;
-  Unit& start_unit(const RowKey& row, Deltas deltas, bool is_roll_forward, ResultCallback on_result);
+  Unit& start_unit(const RowKey& row, std::span<const RowDelta> deltas, bool is_roll_forward,
+                   ResultCallback on_result);
   void start_roll_forwards();
   void abort_units(absl::FunctionRef<bool(const Unit&)> should_abort, Outcome outcome = Outcome::kInDoubt);
   bool is_row_dropped(const RowKey& row) const {

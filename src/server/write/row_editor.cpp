@@ -16,14 +16,15 @@ void RowEditor::start_edit(const TableEntry& table, uint64_t row, RowRecords& re
   records_ = &records;
   version_ = read_trailer(records.record).version;
   has_changed_state_ = false;
+  applied_writes_.clear();
+  if (uses_images_) return;
   old_record_ = records.record;
-  old_state_record_ = records.state_record;
-  deltas_[0].writes.clear();
+  if (records.state_table != 0) old_state_record_ = records.state_record;
 }
 
 void RowEditor::apply_write(QueuedWrite& write, Version new_version) {
   WriteResult& result = write.result;
-  AppliedWrites& applied = deltas_[0].writes;
+  AppliedWrites& applied = applied_writes_;
   const auto earlier_attempt = std::ranges::find(applied, result.request_id, &AppliedWrite::request_id);
   if (earlier_attempt != applied.end()) {
     result.code = ReplyCode::kOk;
@@ -66,23 +67,30 @@ ReplyCode RowEditor::change_records(const WriteOperation& operation, Bytes input
   return ReplyCode::kOk;
 }
 
-std::span<const RowDelta> RowEditor::finish_edit(const RowKey& key) {
-  if (deltas_[0].writes.empty()) return {};
-  finish_record(key, records_->record, old_record_, deltas_[0]);
-  if (!has_changed_state_) return std::span(deltas_).first(1);
-  finish_record({key.stripe, records_->state_table, key.slot}, records_->state_record, old_state_record_,
-                deltas_[1]);
-  return deltas_;
+bool RowEditor::finish_edit(const RowKey& key) {
+  if (applied_writes_.empty()) return false;
+  add_delta(key, records_->record, old_record_).writes = applied_writes_;
+  if (has_changed_state_) {
+    add_delta({key.stripe, records_->state_table, key.slot}, records_->state_record, old_state_record_)
+        .anchor_table = key.table;
+  }
+  return true;
 }
 
-void RowEditor::finish_record(const RowKey& key, MutableBytes record, Buffer& old_record,
-                              RowDelta& delta) const {
-  write_trailer(record, make_trailer(key.table, row_, version_, get_content(record)));
+RowDelta& RowEditor::add_delta(const RowKey& key, MutableBytes record, Buffer& old_record) {
+  RowDelta& delta = deltas_.emplace_back();
   delta.row = key;
-  delta.base_version = read_trailer(old_record).version;
+  delta.base_version = read_trailer(record).version;
   delta.version = version_;
+  delta.is_image = uses_images_;
+  write_trailer(record, make_trailer(key.table, row_, version_, get_content(record)));
+  delta.bytes = record;
+  if (uses_images_) return delta;
   xor_bytes(old_record, record);
-  delta.bytes = old_record;
+  if (delta_bytes_.size() < deltas_.size()) delta_bytes_.resize(deltas_.size());
+  delta_bytes_[deltas_.size() - 1].swap(old_record);
+  delta.bytes = delta_bytes_[deltas_.size() - 1];
+  return delta;
 }
 
 }  // namespace batchstore

@@ -1,4 +1,4 @@
-// Applies writes to the records of one row and of its optimizer state, and yields the deltas. No I/O.
+// Applies writes to the records of rows and of their optimizer states, and collects the deltas. No I/O.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -19,6 +19,7 @@ struct QueuedRequest {
   Duration deadline{};  // The client has given up by then.
   size_t unanswered_count = 0;
   uint64_t queue_cost = 0;
+  Version version = 0;  // The last one that its writes were given.
 };
 
 struct QueuedWrite {
@@ -31,6 +32,12 @@ struct QueuedWrite {
 };
 
 struct RowRecords {
+  // Keeps the buffers' memory.
+  void clear_records() {
+    record.clear();
+    state_table = 0;
+  }
+
   Buffer record;
   TableId state_table = 0;  // The table of state_record, or 0.
   Buffer state_record;
@@ -38,28 +45,38 @@ struct RowRecords {
 
 class RowEditor {
  public:
+  explicit RowEditor(bool uses_images) : uses_images_(uses_images) {}
+
   // The arguments must stay valid until finish_edit.
   void start_edit(const TableEntry& table, uint64_t row, RowRecords& records);
+  // Returns the row's version after the writes so far.
+  Version get_version() const { return version_; }
   // Sets the code and version of write.result. The write gets `new_version` if it is applied. Requires that
   // it uses no state table, or that of the records.
   void apply_write(QueuedWrite& write, Version new_version);
-  // Completes the records' trailers. Returns no delta if no write was applied, and otherwise the row's, then
-  // the state's if a write used it. They are valid until the next start_edit.
-  std::span<const RowDelta> finish_edit(const RowKey& key);
+  // Completes the records' trailers. Returns false if no write was applied. Otherwise adds the row's delta,
+  // and then the state's if a write used it.
+  bool finish_edit(const RowKey& key);
+  // The deltas since clear_deltas. They refer to the rows' records.
+  std::span<const RowDelta> get_deltas() const { return deltas_; }
+  void clear_deltas() { deltas_.clear(); }
 
  private:
   ReplyCode change_records(const WriteOperation& operation, Bytes input, Version new_version);
-  // Turns `old_record` into the bytes of `delta`.
-  void finish_record(const RowKey& key, MutableBytes record, Buffer& old_record, RowDelta& delta) const;
+  // Unless images are used, it consumes `old_record`.
+  RowDelta& add_delta(const RowKey& key, MutableBytes record, Buffer& old_record);
 
+  const bool uses_images_;
   const TableOptions* options_ = nullptr;
   uint64_t row_ = 0;
   RowRecords* records_ = nullptr;
   Version version_ = 0;
   bool has_changed_state_ = false;
+  AppliedWrites applied_writes_;
   Buffer old_record_;
   Buffer old_state_record_;
-  std::array<RowDelta, 2> deltas_;
+  std::vector<RowDelta> deltas_;
+  std::vector<Buffer> delta_bytes_;  // By index in deltas_. Unused for images.
 };
 
 }  // namespace batchstore

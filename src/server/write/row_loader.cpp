@@ -7,36 +7,53 @@ namespace {
 
 // Twice the longest delay that the leader gives a refused plan.
 constexpr int kRefusedReadTimeoutQuanta = 2048;
+// Lookups wait for this many reads from the page cache, which take about 0.5 ms.
+constexpr size_t kMaxLoadsPerTurn = 256;
 
 }  // namespace
 
 void RowLoader::start_load(const Load& load) {
-  const TableEntry& table = *context_.state.get_tables().find_table(load.key.table);
-  if (context_.get_own_slots(table, load.key.stripe).size() != 1 ||
-      !context_.state.is_table_complete(table)) {
-    return queue_coded_read(load);
+  if (queued_loads_.empty()) timer_->set_deadline({});
+  queued_loads_.push_back(load);
+}
+
+void RowLoader::start_queued_loads() {
+  const Duration now = context_.get_time();
+  for (size_t count = 0; count < kMaxLoadsPerTurn && !queued_loads_.empty(); ++count) {
+    const Load load = queued_loads_.front();
+    queued_loads_.pop_front();
+    const StripeKey stripe = get_stripe_key(load.key);
+    const TableEntry* table = context_.state.get_tables().find_visible_table(stripe.table);
+    if (table == nullptr || context_.get_own_slots(*table, stripe.stripe).size() != 1 ||
+        !context_.state.is_table_complete(*table)) {
+      queue_coded_read(load);
+    } else if (gate_.try_spend_urgent_token(stripe, now)) {
+      read_own_symbol(load);
+    } else {
+      gate_.request_maintenance(stripe, /*is_urgent=*/true, [this, load] { read_own_symbol(load); });
+    }
   }
-  gate_.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
+  queued_loads_.empty() ? start_coded_reads() : timer_->set_deadline({});
 }
 
 void RowLoader::read_own_symbol(const Load& load) {
   symbols_.load_symbol(get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
-    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
-    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+    const Bytes record = table == nullptr ? Bytes() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, record);
   });
 }
 
-Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
-  Buffer symbol;
-  copy_symbol(table, stored, symbol);
-  if (!context_.state.get_ledger().advance_to_read_index(table, load.key.stripe, kMaxCommitIndex, {},
-                                                         symbol)) {
-    return {};
+Bytes RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) {
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  Bytes symbol = stored;
+  if (stored.empty() || ledger.has_deltas(get_stripe_key(load.key))) {
+    copy_symbol(table, stored, symbol_);
+    if (!ledger.advance_to_read_index(table, load.key.stripe, kMaxCommitIndex, {}, symbol_)) return {};
+    symbol = symbol_;
   }
-  symbol.resize(table.record_bytes);
-  const Bytes content = Bytes(symbol).first(get_row_bytes(table.spec.options));
-  if (!verify_row(table.spec.id, load.row, content, read_trailer(symbol))) return {};
-  return symbol;
+  const Bytes record = symbol.first(table.record_bytes);
+  const Bytes content = record.first(record.size() - sizeof(RowTrailer));
+  return verify_row(table.spec.id, load.row, content, read_trailer(record)) ? record : Bytes();
 }
 
 void RowLoader::queue_coded_read(const Load& load) {
@@ -95,7 +112,7 @@ void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {
       std::ranges::copy(content, record.begin());
       write_trailer(record, make_trailer(read.table.id, load.row, read.versions[index], content));
     }
-    on_record_(load, std::move(record));
+    on_record_(load, record);
   }
 }
 

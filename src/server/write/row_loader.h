@@ -1,6 +1,8 @@
 // Reads the newest committed values of rows for their primary.
 #pragma once
 
+#include <deque>
+
 #include "client/read/peer_reader.h"
 #include "server/read/round_gate.h"
 #include "server/state/symbol_loader.h"
@@ -14,11 +16,11 @@ class RowLoader {
   struct Load {
     RowKey key;
     uint64_t row = 0;
-    TableId written_table = 0;  // This and `id` are only passed through.
+    uint32_t row_index = 0;  // This and `id` are only passed through.
     uint64_t id = 0;
   };
-  // Receives the row's verified record, or an empty buffer if it cannot be read now.
-  using RecordCallback = absl::AnyInvocable<void(const Load&, Buffer record)>;
+  // Receives the row's verified record, or no bytes if it cannot be read now. They are valid during the call.
+  using RecordCallback = absl::AnyInvocable<void(const Load&, Bytes record)>;
 
   RowLoader(const ServerContext& context, RoundGate& gate, PeerReader& peer_reader, SymbolLoader& symbols,
             RecordCallback on_record)
@@ -41,9 +43,10 @@ class RowLoader {
     bool was_refused = false;  // An attempt has timed out with kBusy.
   };
 
+  void start_queued_loads();
   void read_own_symbol(const Load& load);
-  // Returns an empty buffer if the `stored` symbol does not yield the row.
-  Buffer extract_record(const TableEntry& table, const Load& load, Bytes stored) const;
+  // Returns no bytes if the `stored` symbol does not yield the row.
+  Bytes extract_record(const TableEntry& table, const Load& load, Bytes stored);
   void queue_coded_read(const Load& load);
   void start_coded_reads();
   void start_coded_read(std::unique_ptr<CodedRead> owner);
@@ -54,8 +57,10 @@ class RowLoader {
   PeerReader& peer_reader_;
   SymbolLoader& symbols_;
   RecordCallback on_record_;
+  std::deque<Load> queued_loads_;
+  Buffer symbol_;
   absl::btree_map<TableId, std::vector<Load>> queued_coded_loads_;
-  std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_coded_reads(); });
+  std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_queued_loads(); });
 };
 
 }  // namespace batchstore

@@ -1,48 +1,44 @@
 // The request ids of the most recent committed writes, so that a retry is applied at most once.
 #pragma once
 
-#include <array>
 #include <optional>
 
-#include "common/copy_on_write_array.h"
 #include "protocol/replication_messages.h"
+#include "server/write/recent_entries.h"
 
 namespace batchstore {
 
-// A ring of entries with two chained hash indexes. A chain runs from newer to older entries and ends at the
-// first that has been overwritten, so an eviction touches no index.
 class WriteHistory {
  public:
+  static constexpr uint64_t kIdsPerEntry = 64;
+
+  // The rows of one request have neighboring ids and one version, so they share entries.
   struct Entry {
-    AppliedWrite write;
-    CommitIndex index = 0;
-    RowKey row;
+    uint64_t first_request_id = 0;  // A multiple of kIdsPerEntry.
+    uint64_t id_mask = 0;           // Bit i stands for first_request_id + i.
+    Version version = 0;
+    CommitIndex index = 0;  // The highest of its writes.
+
+    uint64_t get_hash() const { return mix_bits(first_request_id); }
   };
 
-  // One per HashIndex. A link is the low half of the number of its entry.
-  using Links = std::array<uint32_t, 2>;
-  struct Node {
-    Entry entry;
-    Links older_links{};
+  // The hash of a DeltaId.
+  struct Fingerprint {
+    uint64_t hash = 0;
+
+    uint64_t get_hash() const { return hash; }
   };
 
-  // The newest nodes, which are numbered from 1. A copy shares their memory, and may be read on another
-  // thread.
-  struct Ring {
-    size_t size() const { return std::min<uint64_t>(added_count, capacity); }
-    const Node& get_node(uint64_t number) const { return nodes[(number - 1) % capacity]; }
-    Node& edit_node(uint64_t number) { return nodes.edit_element((number - 1) % capacity); }
-    // Returns up to `max_count` entries after the `skip_count` oldest, oldest first.
-    std::vector<Entry> list_entries(size_t skip_count = 0, size_t max_count = SIZE_MAX) const;
+  static Entry make_entry(const AppliedWrite& write, CommitIndex index);
+  static Fingerprint make_fingerprint(const DeltaId& id);
 
-    size_t capacity = 0;
-    uint64_t added_count = 0;
-    CopyOnWriteArray<Node> nodes;
-  };
+  // It keeps `capacity` entries, and as many fingerprints.
+  explicit WriteHistory(size_t capacity) : entries_(capacity), fingerprints_(capacity) {}
 
-  explicit WriteHistory(size_t capacity) : ring_{.capacity = capacity} {}
-
+  // For a committed delta whose bytes this server has.
+  void add_delta(const DeltaId& id, std::span<const AppliedWrite> writes, CommitIndex index);
   void add_entry(const Entry& entry);
+  void add_fingerprint(Fingerprint fingerprint) { fingerprints_.add_entry(fingerprint); }
   std::optional<Version> find_version(uint64_t request_id) const;
   // Returns true only if this server has had the bytes of the committed delta `id`.
   bool contains_delta(const DeltaId& id) const;
@@ -52,18 +48,13 @@ class WriteHistory {
   // Declares that writes committed at or before `index` may be missing.
   void truncate_through(CommitIndex index) { truncated_index_ = std::max(truncated_index_, index); }
   CommitIndex get_truncated_index() const { return truncated_index_; }
-  const Ring& get_ring() const { return ring_; }
+  const EntryRing<Entry>& get_entries() const { return entries_.get_ring(); }
+  const EntryRing<Fingerprint>& get_fingerprints() const { return fingerprints_.get_ring(); }
 
  private:
-  enum HashIndex : uint8_t { kByRequestId, kByDelta };
-
-  void link_node(uint64_t number);
-  const Entry* find_entry(HashIndex index, uint64_t hash, auto is_match) const;
-
-  Ring ring_;
-  uint64_t linked_count_ = 0;  // Later nodes are in no index yet.
+  RecentEntries<Entry> entries_;
+  RecentEntries<Fingerprint> fingerprints_;
   CommitIndex truncated_index_ = 0;
-  std::vector<Links> buckets_;  // A power of two, and at least as many as the ring has nodes.
 };
 
 }  // namespace batchstore

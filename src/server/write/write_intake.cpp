@@ -59,11 +59,11 @@ void WriteIntake::refuse_writes(ConnectionId connection, std::span<const RowWrit
   unsent_replies_[connection].retry_delay = last_retry_time_ - now;
 }
 
-void WriteIntake::finish_write(const QueuedWrite& write) {
+void WriteIntake::finish_write(const QueuedWrite& write, Duration now) {
   QueuedRequest& request = *write.request;
   if (write.result.code == ReplyCode::kOk) {
     ++status_.writes_committed;
-    status_.write_latency.add_sample(context_.get_time() - request.arrival_time);
+    status_.write_latency.add_sample(now - request.arrival_time);
   }
   send_result(request.connection, write.result);
   release_write(request);

@@ -19,7 +19,7 @@ class WriteIntake {
   // Moves `write` to a request of its own, so that it does not keep the other writes' inputs in the queue.
   void detach_write(QueuedWrite& write);
   // Sends write.result.
-  void finish_write(const QueuedWrite& write);
+  void finish_write(const QueuedWrite& write, Duration now);
   // For a write that was not admitted.
   void send_result(ConnectionId connection, const WriteResult& result);
 

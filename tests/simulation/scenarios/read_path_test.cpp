@@ -194,7 +194,7 @@ TEST_F(DeposedLeader, LeavesNoServerThatPreparesInItsTerm) {
     return FrameAction::kDeliver;
   });
   for (const Epoch epoch : {old_epoch, new_epoch}) {
-    const Buffer unit = wire::encode(DeltaUnit{.sequence = 1, .epoch = epoch});
+    const Buffer unit = encode_with_hash(DeltaUnit{.sequence = 1, .epoch = epoch});
     cluster_->message_client.send(cluster_->config.servers[0].address,
                                   Prepare{.applied_index = make_stamp(new_epoch + 1, 0), .units = {unit}});
     run_for(100ms);

@@ -34,7 +34,7 @@ TEST_F(RepeatedCommit, OfAFoldedDeltaIsNotFetched) {
   state.apply_record(PrepareRecord{
       .epoch = epoch,
       .deltas = {{.row = row, .version = version, .writes = {{7, version}}, .bytes = bytes},
-                 {.row = state_row, .version = version, .anchor_table = row.table, .bytes = bytes}}});
+                 {.row = state_row, .version = version, .bytes = bytes, .anchor_table = row.table}}});
   announce_commits(0, version, make_stamp(epoch, 2));
   state.apply_record(ProgressRecord{.stable_index = make_stamp(epoch, 2)});
   for (const RowKey& key : {row, state_row}) state.apply_record(AbsorbRecord{get_stripe_key(key), {version}});

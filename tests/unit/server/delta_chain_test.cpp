@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "common/bytes.h"
@@ -12,51 +13,65 @@ namespace {
 // The row's record at `version`.
 Buffer make_record(Version version) { return wire::encode(mix_bits(version)); }
 
-void prepare_delta(DeltaChain& chain, Version base_version, Version version) {
-  Buffer delta = make_record(base_version);
-  xor_bytes(delta, make_record(version));
-  chain.add_prepared({.base_version = base_version, .version = version, .bytes = SharedBytes(delta)});
-}
-
-TEST(DeltaChain, AppliesAnyRangeInAnyOrder) {
-  DeltaChain chain;
-  for (Version version = 1; version <= 40; ++version) prepare_delta(chain, version - 1, version);
-  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
-  for (int trial = 0; trial < 2000; ++trial) {
-    const Version from = random() % 3;
-    const Version to = from + 1 + random() % (40 - from);
-    Buffer record = make_record(from);
-    ASSERT_TRUE(chain.apply_range(from, to, record));
-    ASSERT_EQ(record, make_record(to)) << from << " to " << to;
+class DeltaChainTest : public testing::Test {
+ protected:
+  Delta& insert_delta(Version base_version, Version version, bool is_image = false) {
+    Buffer& bytes = bytes_.emplace_back(make_record(version));
+    if (!is_image) xor_bytes(bytes, make_record(base_version));
+    Delta& delta = deltas_.emplace_back();
+    delta.is_image = is_image;
+    delta.base_version = base_version;
+    delta.version = version;
+    delta.bytes = bytes;
+    chain_.insert_delta(delta);
+    return delta;
   }
+
+  void expect_random_ranges() {
+    std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+    for (int trial = 0; trial < 2000; ++trial) {
+      const Version from = random() % 3;
+      const Version to = from + 1 + random() % (40 - from);
+      Buffer record = make_record(from);
+      ASSERT_TRUE(chain_.apply_range(from, to, record));
+      ASSERT_EQ(record, make_record(to)) << from << " to " << to;
+    }
+  }
+
+  std::deque<Buffer> bytes_;
+  std::deque<Delta> deltas_;
+  DeltaChain chain_{0};
+};
+
+TEST_F(DeltaChainTest, AppliesAnyRangeInAnyOrder) {
+  for (Version version = 1; version <= 40; ++version) insert_delta(version - 1, version);
+  expect_random_ranges();
 }
 
-TEST(DeltaChain, KeepsAllPendingDeltasUntilOneCommits) {
-  DeltaChain chain;
-  prepare_delta(chain, 0, 5);
-  prepare_delta(chain, 0, 9);
-  prepare_delta(chain, 7, 8);  // The chain has not received version 7.
-  ASSERT_EQ(chain.deltas.size(), 3U);
-  Buffer record = make_record(0);
-  EXPECT_TRUE(chain.apply_range(0, 9, record));
-  EXPECT_EQ(record, make_record(9));
-  EXPECT_EQ(chain.find_version_at(100), 0U);
-
-  chain.mark_committed({.base_version = 0, .version = 5, .index = 1});
-  prepare_delta(chain, 0, 9);
-  EXPECT_EQ(chain.find_delta(9), nullptr);
-  EXPECT_NE(chain.find_delta(8), nullptr);
+// A replica has both after an upgrade.
+TEST_F(DeltaChainTest, AppliesAnyRangeOfImagesAndXorDeltas) {
+  for (Version version = 1; version <= 40; ++version)
+    insert_delta(version - 1, version, /*is_image=*/version % 13 == 0 || version > 30);
+  expect_random_ranges();
 }
 
-TEST(DeltaChain, RefusesARangeWithAMissingDelta) {
-  DeltaChain chain;
-  chain.mark_committed({.base_version = 0, .version = 5, .index = 1});
-  prepare_delta(chain, 5, 9);
+TEST_F(DeltaChainTest, RefusesARangeWithAMissingDelta) {
+  insert_delta(0, 5).bytes = {};
+  insert_delta(5, 9);
   Buffer record = make_record(0);
-  EXPECT_FALSE(chain.apply_range(0, 9, record));
+  EXPECT_FALSE(chain_.apply_range(0, 9, record));
   EXPECT_EQ(record, make_record(0));
-  prepare_delta(chain, 0, 5);
-  EXPECT_TRUE(chain.apply_range(0, 9, record));
+  insert_delta(0, 5);
+  EXPECT_TRUE(chain_.apply_range(0, 9, record));
+  EXPECT_EQ(chain_.get_pending_count(), 2);
+}
+
+TEST_F(DeltaChainTest, AnImageNeedsNoEarlierDelta) {
+  insert_delta(5, 9, /*is_image=*/true);
+  Buffer record = make_record(0);
+  EXPECT_FALSE(chain_.apply_range(0, 5, record));
+  EXPECT_TRUE(chain_.apply_range(0, 9, record));
+  EXPECT_EQ(record, make_record(9));
 }
 
 }  // namespace

@@ -16,21 +16,18 @@ constexpr CommitIndex kLaterIndex = make_stamp(2, 1);
 class DeltaLedgerTest : public testing::Test {
  protected:
   DeltaLedgerTest() {
-    ledger_.add_prepared(kRow, {.version = kVersion,
-                                .prepare_epoch = 1,
-                                .bytes = SharedBytes(Buffer(1)),
-                                .writes = {{kRequestId, kVersion}}});
+    prepare_delta({.row = kRow, .version = kVersion, .writes = {{kRequestId, kVersion}}}, 1);
     ledger_.mark_committed({.row = kRow, .version = kVersion, .index = kFirstIndex});
     mark_stable(kFirstIndex);
     store_version(kRow, kVersion);
   }
 
+  void prepare_delta(RowDelta delta, Epoch epoch, bool may_be_absorbed = true) {
+    delta.bytes = bytes_;
+    ledger_.add_prepared({.epoch = epoch, .may_be_absorbed = may_be_absorbed, .deltas = {delta}});
+  }
   void prepare_next_version(Epoch epoch) {
-    ledger_.add_prepared(kRow, {.base_version = kVersion,
-                                .version = kNextVersion,
-                                .prepare_epoch = epoch,
-                                .bytes = SharedBytes(Buffer(1)),
-                                .writes = {{kRequestId + 1, kNextVersion}}});
+    prepare_delta({kRow, kVersion, kNextVersion, {{kRequestId + 1, kNextVersion}}}, epoch);
   }
   void commit_next_version(CommitIndex index) {
     ledger_.mark_committed({.row = kRow, .base_version = kVersion, .version = kNextVersion, .index = index});
@@ -42,6 +39,7 @@ class DeltaLedgerTest : public testing::Test {
     ledger_.absorb_versions(get_stripe_key(row), {&version, 1});
   }
 
+  const Buffer bytes_ = Buffer(1);
   DeltaLedger ledger_{16};
 };
 
@@ -62,8 +60,7 @@ TEST_F(DeltaLedgerTest, MissesTheCommitOfAnotherRowWithTheSameVersion) {
 
 TEST_F(DeltaLedgerTest, MissesARepeatedCommitThatTheHistoryNoLongerHas) {
   for (uint32_t counter = 2; counter <= 17; ++counter) {
-    ledger_.get_history().add_entry(
-        {{kRequestId + counter, make_stamp(1, counter)}, make_stamp(1, counter), kRow});
+    ledger_.get_history().add_delta({kRow, make_stamp(1, counter)}, {}, make_stamp(1, counter));
   }
   ledger_.mark_committed({.row = kRow, .version = kVersion, .index = kLaterIndex});
   EXPECT_TRUE(ledger_.has_missing_delta(kRow));
@@ -113,17 +110,66 @@ TEST_F(DeltaLedgerTest, ErasesAPendingDeltaOnlyIfItsEpochIsSettledAndItsRowOpen)
   EXPECT_EQ(ledger_.get_retained_bytes(), 0);
 }
 
-TEST_F(DeltaLedgerTest, ACopyOfTheChainsKeepsADeltaThatIsFoldedMeanwhile) {
-  prepare_next_version(/*epoch=*/1);
-  const CopyOnWriteArray<DeltaLedger::RowChain> chains = ledger_.get_chains();
+TEST_F(DeltaLedgerTest, KeepsAllPendingDeltasUntilOneCommits) {
+  const RowKey row{.stripe = 4, .table = 1};
+  prepare_delta({row, 0, 5}, 1);
+  prepare_delta({row, 0, 9}, 1);
+  prepare_delta({row, 7, 8}, 1);  // The ledger has not received version 7.
+  for (const Version version : {5, 8, 9}) EXPECT_TRUE(ledger_.find_delta({row, version})->is_pending());
+
+  ledger_.mark_committed({.row = row, .version = 5, .index = kLaterIndex});
+  prepare_delta({row, 0, 9}, 1);
+  EXPECT_EQ(ledger_.find_delta({row, 9}), nullptr);
+  EXPECT_NE(ledger_.find_delta({row, 8}), nullptr);
+}
+
+TEST_F(DeltaLedgerTest, TheDeltasOfOneRecordAdvanceSeparately) {
+  const RowKey other{.stripe = 4, .table = 1};
+  const Buffer other_bytes(2, std::byte{7});
+  ledger_.add_prepared({.epoch = 1,
+                        .deltas = {{kRow, kVersion, kNextVersion, {{kRequestId + 1, kNextVersion}}, bytes_},
+                                   {other, 0, kNextVersion, {{kRequestId + 2, kNextVersion}}, other_bytes}}});
   commit_next_version(kLaterIndex);
   mark_stable(kLaterIndex);
   store_version(kRow, kNextVersion);
-  EXPECT_EQ(ledger_.get_chains().size(), 0);
-  EXPECT_EQ(chains[0].row, kRow);
-  ASSERT_EQ(chains[0].chain.deltas.size(), 1);
-  EXPECT_TRUE(chains[0].chain.deltas[0].is_pending());
-  EXPECT_EQ(chains[0].chain.deltas[0].bytes.size(), 1);
+  EXPECT_EQ(ledger_.find_delta({kRow, kNextVersion}), nullptr);
+  EXPECT_EQ(ledger_.get_history().find_version(kRequestId + 2), std::nullopt);
+
+  ledger_.mark_committed({.row = other, .version = kNextVersion, .index = kLaterIndex + 1});
+  mark_stable(kLaterIndex + 1);
+  const Delta& delta = *ledger_.find_delta({other, kNextVersion});
+  EXPECT_TRUE(delta.is_stable());
+  EXPECT_TRUE(std::ranges::equal(delta.bytes, other_bytes));
+  EXPECT_EQ(ledger_.get_history().find_version(kRequestId + 2), kNextVersion);
+}
+
+TEST_F(DeltaLedgerTest, YieldsAnImageOnlyIfItIsCommittedAndTheStoredSymbolLacksIt) {
+  const RowKey other{.stripe = 4, .table = 1};
+  for (const RowKey& row : {kRow, other}) {
+    prepare_delta({.row = row, .base_version = kVersion, .version = kNextVersion, .is_image = true}, 1,
+                  /*may_be_absorbed=*/row == other);
+    EXPECT_TRUE(ledger_.find_newest_image(row).empty());
+    ledger_.mark_committed({row, kVersion, kNextVersion, kLaterIndex});
+  }
+  EXPECT_EQ(ledger_.find_newest_image(kRow).size(), 1);
+  EXPECT_TRUE(ledger_.find_newest_image(other).empty());
+  store_version(kRow, kNextVersion + 1);
+  EXPECT_TRUE(ledger_.find_newest_image(kRow).empty());
+}
+
+TEST_F(DeltaLedgerTest, ACaptureKeepsADeltaThatIsFoldedMeanwhile) {
+  prepare_next_version(/*epoch=*/1);
+  const DeltaLedger::Capture capture = ledger_.capture_deltas();
+  commit_next_version(kLaterIndex);
+  mark_stable(kLaterIndex);
+  store_version(kRow, kNextVersion);
+  EXPECT_TRUE(ledger_.capture_deltas().batches.empty());
+  std::vector<DeltaRecord> records;
+  capture.visit_records([&](const DeltaRecord& record) { records.push_back(record); });
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].delta.row, kRow);
+  EXPECT_EQ(records[0].progress.commit_state, CommitState::kPending);
+  EXPECT_TRUE(std::ranges::equal(records[0].delta.bytes, bytes_));
 }
 
 }  // namespace

@@ -8,10 +8,10 @@
 namespace batchstore {
 namespace {
 
-// Adding a delta scans the chain, so the CPU time of all additions is that of a quadratic algorithm.
-TEST(LongChain, IsAnnouncedAgainAndBecomesStableInLinearTime) {
+// Takes a row through `delta_count` commits, their announcement by a new leader, and stability.
+std::clock_t measure_cpu_time(uint32_t delta_count) {
   constexpr RowKey kHotRow{.table = 1};
-  constexpr uint32_t kDeltaCount = 8000;
+  const Buffer bytes(1);
   DeltaLedger ledger(16);
   const auto make_entry = [&](uint32_t counter, Epoch epoch) {
     return CommitEntry{.row = kHotRow,
@@ -20,20 +20,27 @@ TEST(LongChain, IsAnnouncedAgainAndBecomesStableInLinearTime) {
                        .index = make_stamp(epoch, counter)};
   };
   const std::clock_t start_time = std::clock();
-  for (uint32_t counter = 1; counter <= kDeltaCount; ++counter) {
+  for (uint32_t counter = 1; counter <= delta_count; ++counter) {
     const CommitEntry entry = make_entry(counter, 1);
-    ledger.add_prepared(kHotRow, {.base_version = entry.base_version,
-                                  .version = entry.version,
-                                  .prepare_epoch = 1,
-                                  .bytes = SharedBytes(Buffer(1))});
+    ledger.add_prepared({.epoch = 1,
+                         .deltas = {{.row = kHotRow,
+                                     .base_version = entry.base_version,
+                                     .version = entry.version,
+                                     .bytes = bytes}}});
     ledger.mark_committed(entry);
   }
-  const std::clock_t outage_end_time = std::clock();
-  for (uint32_t counter = 1; counter <= kDeltaCount; ++counter) ledger.mark_committed(make_entry(counter, 2));
-  ledger.mark_stable(make_stamp(2, kDeltaCount - 1), {}, [](const RowKey&) { return false; });
-  EXPECT_LT(std::clock() - outage_end_time, (outage_end_time - start_time) / 8);
-  EXPECT_TRUE(ledger.find_delta({kHotRow, make_stamp(1, kDeltaCount - 1)})->is_stable());
-  EXPECT_FALSE(ledger.find_delta({kHotRow, make_stamp(1, kDeltaCount)})->is_stable());
+  for (uint32_t counter = 1; counter <= delta_count; ++counter) ledger.mark_committed(make_entry(counter, 2));
+  ledger.mark_stable(make_stamp(2, delta_count - 1), {}, [](const RowKey&) { return false; });
+  EXPECT_TRUE(ledger.find_delta({kHotRow, make_stamp(1, delta_count - 1)})->is_stable());
+  EXPECT_FALSE(ledger.find_delta({kHotRow, make_stamp(1, delta_count)})->is_stable());
+  return std::clock() - start_time;
+}
+
+// A quadratic algorithm would take 64 times as long for the long chain as for the short ones together.
+TEST(LongChain, GrowsIsAnnouncedAgainAndBecomesStableInLinearTime) {
+  std::clock_t short_time = 0;
+  for (int count = 0; count < 64; ++count) short_time += measure_cpu_time(1000);
+  EXPECT_LT(measure_cpu_time(64000), 8 * short_time);
 }
 
 }  // namespace
