@@ -166,8 +166,7 @@ void PlanDispatcher::enqueue_request(Session& session, std::unique_ptr<Request> 
 
 void PlanDispatcher::resume_planning() {
   if (round_timer_->is_set() || waiting_requests_.empty()) return;
-  round_timer_->set_deadline(round_duration_ *
-                             static_cast<int64_t>(plans_.get_round(context_.get_time()) + 1));
+  round_timer_->set_deadline(round_duration_ * static_cast<int64_t>(unplanned_round_));
 }
 
 // A plan without the closed rows would cost their clients retries and a backoff. These are the recently
@@ -194,6 +193,7 @@ void PlanDispatcher::plan_waiting_requests() {
   if (can_plan_next_request()) round_timer_->set_deadline(Duration{});
   if (planned_tasks_.empty()) return;
   const Round round = plans_.plan_tasks(planned_tasks_);
+  unplanned_round_ = round + 1;
   for (Session* session : answered_sessions_) {
     if (!session->answers.empty()) send_answers(*session, round);
   }

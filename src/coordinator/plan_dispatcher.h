@@ -77,6 +77,8 @@ class PlanDispatcher {
   PlanService& plans_;
   const Duration round_duration_;
   std::unique_ptr<Timer> round_timer_;
+  // Requests are planned at once in a round that has had no plans yet, and otherwise together in the next.
+  Round unplanned_round_ = 0;
   absl::btree_map<ConnectionId, std::shared_ptr<Session>> sessions_;
   std::deque<std::unique_ptr<Request>> waiting_requests_;
   size_t waiting_item_count_ = 0;
