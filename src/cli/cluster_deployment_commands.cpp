@@ -106,8 +106,8 @@ std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
                              {"servers", count_pool_servers(plan.config, id)},
                              {"groups", plan.config.list_groups(id)}});
   }
-  for (GroupId group = 0; group < plan.tolerances.size(); ++group) {
-    json["groups"].push_back(convert_tolerance_to_json(plan.tolerances[group]));
+  for (const auto& [group, tolerance] : plan.tolerances) {
+    json["groups"].push_back(convert_tolerance_to_json(tolerance));
     json["groups"].back()["zones"] = convert_zone_losses_to_json(plan.zone_losses[group]);
   }
   return format_json(json);

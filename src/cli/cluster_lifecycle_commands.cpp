@@ -92,8 +92,14 @@ absl::Status run_start_node(const NodeSelection& options) {
 
 absl::Status run_stop_node(const NodeSelection& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session, open_session(options));
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes,
-                              find_nodes(session->get_config(), options.names));
+  // The nodes of a group still run after the file has been changed.
+  std::vector<std::string> names = options.names;
+  std::vector<Node> nodes = list_nodes(session->get_config());
+  std::erase_if(nodes, [&](const Node& node) {
+    return !node.config->is_removed || std::erase(names, node.get_name()) == 0;
+  });
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> other_nodes, find_nodes(session->get_config(), names));
+  nodes.insert(nodes.end(), other_nodes.begin(), other_nodes.end());
   return session->stop_nodes(nodes);
 }
 

@@ -19,12 +19,12 @@ class ConnectCall final : public Call {
   void on_group_change() override {
     if (groups_.empty()) return context_.finder->start_search();
     std::set<PoolId> waiting_pools;
-    for (GroupId group = 0; group < groups_.size(); ++group) {
+    for (const GroupId group : list_remaining_groups(context_.config)) {
       if (!groups_[group]->get_leader().require_plan_route())
         waiting_pools.insert(context_.config.get_pool_id(group));
     }
     if (waiting_pools.empty()) return open_servers();
-    if (waiting_pools.size() == context_.config.count_pools() || timer_) return;
+    if (waiting_pools.size() == list_remaining_pools(context_.config).size() || timer_) return;
     timer_ = context_.runtime.create_timer([this] { open_servers(); });
     timer_->set_deadline(context_.runtime.get_time() + kPoolTimeout);
   }
@@ -33,7 +33,10 @@ class ConnectCall final : public Call {
   static constexpr Duration kPoolTimeout = std::chrono::milliseconds(500);
 
   void open_servers() {
-    for (ServerId server = 0; servers_.contains(server); ++server) servers_.get_server_link(server).open();
+    for (ServerId server = 0; servers_.contains(server); ++server) {
+      if (!context_.config.is_group_removed(context_.config.servers[server].group))
+        servers_.get_server_link(server).open();
+    }
     finish({});
   }
   void start() override { on_group_change(); }

@@ -26,7 +26,7 @@ void ClusterConfig::set_pools(std::vector<PoolConfig> pools) {
 std::vector<GroupId> ClusterConfig::list_groups(PoolId pool, GroupId end_group) const {
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < std::min(group_count, end_group); ++group) {
-    if (get_pool_id(group) == pool) groups.push_back(group);
+    if (get_pool_id(group) == pool && !is_group_removed(group)) groups.push_back(group);
   }
   return groups;
 }

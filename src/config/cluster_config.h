@@ -32,7 +32,7 @@ struct NodeConfig {
   std::string zone;                      // Optional failure domain above the rack.
   std::string peer_address;              // etcd members only.
   std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
-  bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.
+  bool is_removed = false;  // Servers and coordinators. The entry stays, since its index identifies it.
   // Servers and witnesses only. The address revision that has replaced a process which may resume, or 0.
   uint32_t replacement_revision = 0;
   std::vector<std::string> unconfirmed_hosts;  // The hosts of those processes.
@@ -85,7 +85,7 @@ struct Limits {
   uint32_t skipped_holder_percent = 50;      // Of f: the most holders that a commit may skip.
   uint64_t checkpoint_log_bytes = 16 << 20;
   uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
-  uint64_t slot_map_bytes = 0;  // Per server; 0 chooses it by the layout.
+  uint64_t slot_map_bytes = 0;             // Per server; 0 chooses it by the layout.
   uint64_t hot_copy_bytes = 16 << 20;      // Per server; 0 turns hot copies off, for comparisons.
   uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.
   uint32_t open_symbol_files = 512;        // Not in the file: a server derives it from its descriptor limit.
@@ -139,13 +139,15 @@ struct ClusterConfig {
   std::vector<PoolId> group_pools;      // By group. The groups past its end are in the first pool.
   // The groups that the cluster was created with. With one pool, 0 stands for those of its layout.
   uint32_t initial_group_count = 0;
+  std::vector<GroupId> removed_groups;  // Ascending. They keep their ids, and have only removed nodes.
 
   uint32_t count_pools() const { return other_pools.size() + 1; }
   PoolConfig get_pool(PoolId pool) const;
   std::vector<PoolConfig> list_pools() const;
   void set_pools(std::vector<PoolConfig> pools);
   PoolId get_pool_id(GroupId group) const { return group < group_pools.size() ? group_pools[group] : 0; }
-  // Returns the groups of `pool` below `end_group`, in ascending order.
+  bool is_group_removed(GroupId group) const { return std::ranges::binary_search(removed_groups, group); }
+  // Returns the groups of `pool` below `end_group` that have not been removed, in ascending order.
   std::vector<GroupId> list_groups(PoolId pool, GroupId end_group = kMaxGroupCount) const;
 
   uint32_t get_read_budget(PoolId pool) const {

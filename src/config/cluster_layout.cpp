@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "common/errors.h"
 #include "config/config_schema.h"
 
@@ -11,7 +13,9 @@ absl::StatusOr<std::shared_ptr<const Layout>> make_pool_layout(const ClusterConf
   const PoolConfig pool = config.get_pool(id);
   BATCHSTORE_ASSIGN_OR_RETURN(auto layout, make_layout(pool.code, pool.layout_server_count));
   const uint32_t position_count = layout->get_parameters().position_count;
-  const std::vector<GroupId> groups = config.list_groups(id);
+  std::vector<GroupId> groups = config.list_groups(id);
+  std::ranges::copy_if(config.removed_groups, std::back_inserter(groups),
+                       [&](GroupId group) { return config.get_pool_id(group) == id; });
   if (groups.size() < pool.layout_server_count / position_count) {
     return make_invalid_argument("its group_count is {}, but code {} on {} servers gives {}", groups.size(),
                                  pool.code, pool.layout_server_count,
@@ -38,6 +42,12 @@ absl::StatusOr<PoolLayouts> make_pool_layouts(const ClusterConfig& config) {
 absl::Status check_group_pools(const ClusterConfig& config) {
   if (config.count_pools() > kMaxPoolCount)
     return make_invalid_argument("there are {} pools; the limit is {}", config.count_pools(), kMaxPoolCount);
+  const std::vector<GroupId>& removed = config.removed_groups;
+  if (!removed.empty() && (removed.size() >= config.group_count || removed.back() >= config.group_count ||
+                           std::ranges::adjacent_find(removed, std::greater_equal()) != removed.end())) {
+    return make_invalid_argument("removed_groups must ascend, stay below group_count = {}, and omit a group",
+                                 config.group_count);
+  }
   const auto is_pool = [&](PoolId pool) { return pool < config.count_pools(); };
   if (config.group_pools.size() <= config.group_count && std::ranges::all_of(config.group_pools, is_pool))
     return absl::OkStatus();
@@ -53,12 +63,31 @@ ClusterConfig narrow_config(ClusterConfig config, GroupId group) {
   return config;
 }
 
+std::vector<GroupId> list_remaining_groups(const ClusterConfig& config) {
+  std::vector<GroupId> groups;
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    if (!config.is_group_removed(group)) groups.push_back(group);
+  }
+  return groups;
+}
+
+std::vector<PoolId> list_remaining_pools(const ClusterConfig& config) {
+  std::set<PoolId> pools;
+  for (const GroupId group : list_remaining_groups(config)) pools.insert(config.get_pool_id(group));
+  return {pools.begin(), pools.end()};
+}
+
 absl::StatusOr<PoolId> find_pool(const ClusterConfig& config, std::string_view name) {
   std::vector<std::string> names;
   for (PoolConfig& pool : config.list_pools()) names.push_back(std::move(pool.pool_name));
   const auto entry = std::ranges::find(names, name.empty() ? kDefaultPoolName : name);
-  if (entry != names.end()) return static_cast<PoolId>(entry - names.begin());
-  if (name.empty()) return 0;
+  const auto pool = static_cast<PoolId>(entry - names.begin());
+  if (name.empty()) {
+    const std::vector<PoolId> pools = list_remaining_pools(config);
+    if (pools.empty()) return entry != names.end() ? pool : 0;
+    return std::ranges::binary_search(pools, pool) ? pool : pools.front();
+  }
+  if (entry != names.end()) return pool;
   return make_invalid_argument("the cluster has no pool '{}'; its pools are: {}", name,
                                fmt::join(names, ", "));
 }

@@ -19,17 +19,26 @@ inline absl::StatusOr<std::shared_ptr<const Layout>> make_cluster_layout(const C
   return make_pool_layout(config, config.own_pool);
 }
 
+// Also checks ClusterConfig::removed_groups.
 absl::Status check_group_pools(const ClusterConfig& config);
 
 // Returns the configuration whose own pool is that of `group`.
 ClusterConfig narrow_config(ClusterConfig config, GroupId group);
 
-// An empty `name` stands for the pool "default", or the first if there is none. The error lists the pools.
+// Returns the groups of all pools that have not been removed, in ascending order.
+std::vector<GroupId> list_remaining_groups(const ClusterConfig& config);
+// Returns the pools that have such a group, in ascending order.
+std::vector<PoolId> list_remaining_pools(const ClusterConfig& config);
+
+// An empty `name` stands for the pool "default", or the first remaining pool if that is none of them. The
+// error lists the pools.
 absl::StatusOr<PoolId> find_pool(const ClusterConfig& config, std::string_view name);
 
 // Its leader takes the commands on the tables of `pool`, and completes their imports, snapshots and restores.
+// For a pool without groups, it is the cluster's first group, which refuses them.
 inline GroupId get_operation_group(const ClusterConfig& config, PoolId pool) {
-  return config.list_groups(pool).front();
+  const std::vector<GroupId> groups = config.list_groups(pool);
+  return groups.empty() ? list_remaining_groups(config).front() : groups.front();
 }
 inline bool is_operation_group(const ClusterConfig& config, GroupId group) {
   return group == get_operation_group(config, config.get_pool_id(group));

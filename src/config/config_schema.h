@@ -40,6 +40,7 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_number("initial_group_count", config.initial_group_count, {0, kMaxGroupCount},
                        Presence::kOmittedIfZero);
   visitor.visit_value("group_pools", config.group_pools, Presence::kOmittedIfZero);
+  visitor.visit_value("removed_groups", config.removed_groups, Presence::kOmittedIfZero);
   visitor.visit_number("address_revision", config.address_revision, {0, UINT32_MAX});
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
@@ -103,7 +104,7 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);
   visitor.visit_value("zone", node.zone, Presence::kOptional);
-  if (role == NodeRole::kServer) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
+  if (has_group(role)) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
   if (!confirms_terms(role)) return;
   visitor.visit_number("replacement_revision", node.replacement_revision, {0, UINT32_MAX},
                        Presence::kOmittedIfZero);

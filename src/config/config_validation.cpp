@@ -96,8 +96,16 @@ absl::Status validate_groups(const ClusterConfig& config) {
                                  config.initial_group_count, config.group_count);
   }
   std::vector<uint32_t> coordinator_counts(config.group_count);
-  for (const NodeConfig& coordinator : config.coordinators) ++coordinator_counts[coordinator.group];
-  for (GroupId group = 0; group < config.group_count; ++group) {
+  for (const NodeConfig& coordinator : config.coordinators)
+    coordinator_counts[coordinator.group] += coordinator.is_removed ? 0 : 1;
+  for (const auto* nodes : {&config.coordinators, &config.servers}) {
+    for (const NodeConfig& node : *nodes) {
+      if (config.is_group_removed(node.group) && !node.is_removed)
+        return make_invalid_argument("group {} is in removed_groups, but has node '{}'", node.group,
+                                     node.name);
+    }
+  }
+  for (const GroupId group : list_remaining_groups(config)) {
     if (coordinator_counts[group] == 0) return make_invalid_argument("group {} has no coordinator", group);
   }
   for (PoolId pool = 0; pool < config.count_pools(); ++pool) {

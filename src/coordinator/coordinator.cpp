@@ -53,6 +53,14 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       if (link.has_diverged || link.probe_reply.has_refused_catalog)
         status.diverged_servers.push_back(server);
     }
+    const Catalog& catalog = catalog_.get_catalog();
+    status.group = context_.get_group();
+    status.group_use = catalog.get_group_use(status.group);
+    if (status.group_use != GroupUse::kOpen) {
+      status.remaining_table_count = std::ranges::count_if(catalog.tables, [&](const TableSpec& table) {
+        return std::ranges::binary_search(table.list_groups(), status.group);
+      });
+    }
     status.server_count = environment_.config.servers.size();
     status.topology_hash = file_topology_hash_;
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
@@ -129,7 +137,10 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }
     if (get_message_type(frame) == MessageType::kImportPartRequest) {
-      if (!operations_) return redirect_request<ImportPartRequest, ImportPartReply>(connection, frame);
+      if (!operations_) {
+        return redirect_request<ImportPartRequest, ImportPartReply>(
+            connection, frame, is_leader() ? ReplyCode::kBusy : ReplyCode::kNotLeader);
+      }
       return dispatch_message<ImportPartRequest>(
           frame, [&](const auto& request) { operations_->handle_request(connection, request); });
     }
@@ -139,8 +150,10 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     }
     if (CatalogRequest request; is_leader() && decode_message(frame, request) &&
                                 is_any_of<AwaitChange, RenewLease>(request.command)) {
-      if (operations_) operations_->handle_request(connection, request);
-      return operations_.has_value();
+      // While a group is being removed, the client may have a later topology.
+      operations_ ? operations_->handle_request(connection, request)
+                  : context_.send(connection, CatalogReply{request.request_id, ReplyCode::kBusy});
+      return true;
     }
     if (is_leader()) return leader_->handle_client_frame(connection, frame);
     return dispatch_message<GroupLoad>(frame, [](const GroupLoad&) {}) ||
@@ -162,9 +175,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   }
 
   template <typename Request, typename Reply>
-  bool redirect_request(ConnectionId connection, Bytes frame) {
+  bool redirect_request(ConnectionId connection, Bytes frame, ReplyCode code = ReplyCode::kNotLeader) {
     return dispatch_message<Request>(frame, [&](const Request& request) {
-      context_.send(connection, Reply{request.request_id, ReplyCode::kNotLeader});
+      context_.send(connection, Reply{request.request_id, code});
     });
   }
 

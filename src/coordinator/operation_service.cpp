@@ -119,7 +119,7 @@ void OperationService::request_progress() {
   // The request also makes the groups that no change waits for read the catalog.
   for (uint32_t index = 0; index < coordinators.size(); ++index) {
     const GroupId group = coordinators[index].group;
-    if (group != context_.get_group() && group < group_count)
+    if (group != context_.get_group() && group < group_count && !coordinators[index].is_removed)
       links_->send(index, ProgressRequest{get_catalog().generation});
   }
   if (std::optional<ProgressReply> reply = leader_.get_progress())
@@ -162,6 +162,7 @@ std::optional<GroupId> OperationService::find_unready_group(std::span<const Pool
                                                             uint64_t generation, TableId table) const {
   const uint32_t group_count = context_.catalog.count_active_groups();
   for (GroupId group = 0; group < group_count; ++group) {
+    if (context_.environment.config.is_group_removed(group)) continue;
     const PoolId pool = context_.environment.config.get_pool_id(group);
     if (!pools.empty() && std::ranges::count(pools, pool) == 0) continue;
     const auto progress = progress_.find(group);

@@ -34,7 +34,8 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
     status.tick_nanoseconds = ticks_.get_tick().count();
     for (GroupId group = 0; group < groups_.size(); ++group) {
       status.queued_requests += groups_[group].get_queued_count();
-      if (!groups_[group].is_served()) status.unserved_groups.push_back(group);
+      if (!groups_[group].is_served() && !context_.config.is_group_removed(group))
+        status.unserved_groups.push_back(group);
     }
     return status;
   }

@@ -127,6 +127,7 @@ absl::StatusOr<std::vector<LoggedState>> find_logged_states(const ClusterConfig&
   }
   for (GroupId group = 0; group < config.group_count; ++group) {
     GroupView& view = groups[group].view;
+    if (config.is_group_removed(group)) continue;
     if (view.epoch == 0 &&
         group >= get_active_group_count(config, layouts.front()->get_parameters(), group_count))
       continue;
@@ -135,6 +136,15 @@ absl::StatusOr<std::vector<LoggedState>> find_logged_states(const ClusterConfig&
         view.epoch == 0 ? make_failed_precondition("none of its servers is running with its data")
                         : evict_silent_members(config, layouts[config.get_pool_id(group)]->get_parameters(),
                                                replies, view.members)));
+  }
+  for (const TableSpec& table : merge_catalogs(groups).tables) {
+    for (const GroupId group : table.list_groups()) {
+      if (!config.is_group_removed(group)) continue;
+      return make_failed_precondition(
+          "table \"{}\" has rows in group {}, which has been removed since; put back the cluster.toml of the "
+          "servers' data too",
+          table.name, group);
+    }
   }
   return groups;
 }

@@ -78,6 +78,10 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
   }
   builder.add_gauge("group_awaits_witnesses", "1 while a new leader serves nothing for lack of witnesses.",
                     status.awaits_witnesses);
+  builder.add_gauge("group_closed", "1 while the group is being removed, and takes no new rows.",
+                    status.group_use != GroupUse::kOpen);
+  builder.add_gauge("group_remaining_tables", "Tables and optimizer states that a closed group still stores.",
+                    status.remaining_table_count);
   builder.add_gauge("group_lagging_servers", "Servers in sync that have lost their primaries.",
                     status.view.get_lagging_positions().size());
   builder.add_gauge("group_token_use_ratio",

@@ -52,7 +52,7 @@ BATCHSTORE_DEFINE_PROTOBUF(PoolConfig, pool_name, code, read_budget, layout_serv
 
 BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
                            servers, coordinators, queued_reads, datagram_bytes, gateways, address_revision,
-                           witnesses, history_id, pool_name, later_pools, group_pools)
+                           witnesses, history_id, pool_name, later_pools, group_pools, removed_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained, drain_sequence)
 
@@ -70,14 +70,15 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads, server_count,
                            assignment_hash, missing_symbols)
 
-BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view,
-                           readable, slow, unstable_commits, backlog_rounds, plan_requests,
-                           plan_request_batches, plan_batches, term_probes, direct_reads, coded_reads,
-                           granted_tokens, token_use_percent, busy_replies, commits, view_changes, evictions,
-                           metadata_errors, planning_time, metadata_error, etcd, has_closed_rows,
-                           topology_hash, full_disks, paused_tables, awaits_silent_holders, hot_copies,
-                           copy_reads, copy_loads, lent_rounds, diverged_servers, drain_sequence,
-                           valid_witness_count, awaits_witnesses, confirmation_time, backlogged)
+BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, group, group_use, remaining_table_count, server_count,
+                           is_leader, accepts_reads, accepts_writes, view, readable, slow, unstable_commits,
+                           backlog_rounds, plan_requests, plan_request_batches, plan_batches, term_probes,
+                           direct_reads, coded_reads, granted_tokens, token_use_percent, busy_replies,
+                           commits, view_changes, evictions, metadata_errors, planning_time, metadata_error,
+                           etcd, has_closed_rows, topology_hash, full_disks, paused_tables,
+                           awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds,
+                           diverged_servers, drain_sequence, valid_witness_count, awaits_witnesses,
+                           confirmation_time, backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency,

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/catalog.h"
 #include "protocol/disk_state.h"
 #include "protocol/group_view.h"
 #include "protocol/message.h"
@@ -90,6 +91,10 @@ BATCHSTORE_DECLARE_PROTOBUF(EtcdHealth);
 
 struct CoordinatorStatus {
   static constexpr MessageType kType = MessageType::kCoordinatorStatus;
+  GroupId group = 0;  // In the coordinator's own file.
+  GroupUse group_use = GroupUse::kOpen;
+  uint32_t remaining_table_count =
+      0;  // Unless the group is open: the catalog's entries that have rows in it.
   bool is_leader = false;
   bool accepts_reads = false;  // The term is open, and a majority answers.
   bool accepts_writes = false;

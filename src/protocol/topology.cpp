@@ -48,6 +48,9 @@ Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
   if (first_pool.pool_name != kDefaultPoolName) topology.pool_name = first_pool.pool_name;
   topology.later_pools.assign(pools.begin() + 1, pools.end());
   topology.group_pools = config.group_pools;
+  topology.removed_groups = config.removed_groups;
+  std::erase_if(topology.coordinators,
+                [&](const TopologyNode& node) { return config.is_group_removed(node.group); });
   topology.hash = hash_bytes(encode_protobuf(topology)) | 1U;
   topology.sender_group = sender_group;
   return topology;

@@ -39,6 +39,7 @@ struct Topology {
   std::string pool_name;  // Of the first pool. Empty for kDefaultPoolName.
   std::vector<PoolConfig> later_pools;
   std::vector<PoolId> group_pools;
+  std::vector<GroupId> removed_groups;  // Their servers stay in `servers`.
 
   std::vector<PoolConfig> list_pools() const;
   // Returns that of the pool of `sender_group`. Requires valid `group_pools`.

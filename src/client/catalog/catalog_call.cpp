@@ -48,8 +48,9 @@ std::vector<PoolId> list_table_pools(const CatalogCommand& command) {
   return {pools.begin(), pools.end()};
 }
 
-const CreateTable* find_creation(const CatalogCommand& command) {
-  const auto* import = std::get_if<BeginImport>(&command);
+// Keeps the constness of `command`.
+auto* find_creation(auto& command) {
+  auto* import = std::get_if<BeginImport>(&command);
   return import != nullptr ? &import->table : std::get_if<CreateTable>(&command);
 }
 
@@ -169,12 +170,20 @@ bool CatalogCall::require_leader() {
   if (const std::optional<PoolId> pool = find_request_pool()) {
     group_ = get_operation_group(config, *pool);
   } else {
+    if (list_unlisted_pools().empty()) listed_pools_.clear();  // The last one has been removed meanwhile.
     // Consecutive attempts go to different pools, since all groups of one may be down.
-    while (std::ranges::count(listed_pools_, rotation_ % pool_count) != 0) ++rotation_;
+    const std::vector<PoolId> pools = list_unlisted_pools();
+    while (!std::ranges::binary_search(pools, rotation_ % pool_count)) ++rotation_;
     const std::vector<GroupId> groups = config.list_groups(rotation_ % pool_count);
     group_ = groups[rotation_ / pool_count % groups.size()];
   }
   return groups_[group_]->get_leader().require_leader();
+}
+
+std::vector<PoolId> CatalogCall::list_unlisted_pools() const {
+  std::vector<PoolId> pools = list_remaining_pools(context_.config);
+  std::erase_if(pools, [&](PoolId pool) { return std::ranges::count(listed_pools_, pool) != 0; });
+  return pools;
 }
 
 void CatalogCall::send_request() {
@@ -209,13 +218,15 @@ bool CatalogCall::handle_reply(Bytes frame) {
 }
 
 bool CatalogCall::handle_base(const Catalog& base) {
-  if (const CreateTable* creation = find_creation(request_.command)) {
+  if (CreateTable* creation = find_creation(request_.command)) {
     const absl::StatusOr<PoolId> pool = find_pool(context_.config, creation->pool_name);
     if (!pool.ok()) {
       finish({ErrorCode::kInvalidArgument, std::string(pool.status().message())});
       return false;
     }
     pools_ = {*pool};
+    // The leader may have another default while a pool loses its last group.
+    creation->pool_name = context_.config.get_pool(*pool).pool_name;
   }
   if (follow_migrations(base, request_.command)) pools_ = list_table_pools(request_.command);
   request_.base_version = base.get_version();
@@ -227,7 +238,7 @@ bool CatalogCall::handle_base(const Catalog& base) {
 void CatalogCall::handle_list(CatalogReply reply) {
   if (!reply.is_cached || reply.catalog.generation >= reply_.catalog.generation) reply_ = std::move(reply);
   listed_pools_.push_back(context_.config.get_pool_id(group_));
-  if (!reply_.is_cached || listed_pools_.size() == context_.config.count_pools()) return finish({});
+  if (!reply_.is_cached || list_unlisted_pools().empty()) return finish({});
   send_request();
 }
 

@@ -32,6 +32,7 @@ class CatalogCall final : public Call {
   void prepare_new_request();
   // Returns the pool that must take the request, or nullopt if any group can.
   std::optional<PoolId> find_request_pool() const;
+  std::vector<PoolId> list_unlisted_pools() const;
   bool require_leader();
   void send_request();
   bool handle_reply(Bytes frame);

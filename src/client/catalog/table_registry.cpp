@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "client/catalog/catalog_call.h"
 
 namespace batchstore::client {
@@ -13,6 +15,15 @@ Status make_missing_table_error() {
 }
 
 }  // namespace
+
+TableRegistry::TableRegistry(ClientContext& context, const GroupClients& groups)
+    : context_(context), groups_(groups) {
+  context.topology.set_request_handler([this] { refresh_views(); });
+}
+
+void TableRegistry::refresh_views() {
+  for (const auto& group : groups_) group->get_leader().refresh_view();
+}
 
 std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& spec) {
   if (spec.pool >= context_.layouts.size()) {
@@ -34,8 +45,17 @@ std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& sp
 void TableRegistry::refresh_table(const TableContext& table) {
   // It returns if the cluster restarts with a later copy.
   if (missing_creation_ids_.erase(table.spec.creation_id) != 0) mark_missing_tables({table.spec.creation_id});
-  if (check_groups(table).ok()) return;
-  for (const auto& group : groups_) group->get_leader().refresh_view();
+  if (!check_groups(table).ok()) refresh_views();
+}
+
+Status TableRegistry::check_groups_exist(const TableContext& table) const {
+  for (const GroupId group : context_.config.removed_groups) {
+    if (!std::ranges::binary_search(table.groups, group)) continue;
+    return {ErrorCode::kNotFound,
+            fmt::format("table '{}' no longer exists in group {}, which has been removed", table.spec.name,
+                        group)};
+  }
+  return {};
 }
 
 Status TableRegistry::check_groups(const TableContext& table) const {
@@ -51,6 +71,14 @@ void TableRegistry::on_topology_change() {
     *table = TableContext(table->spec, context_.layouts[table->spec.pool]);
     return true;
   });
+  const size_t removed_count = context_.config.removed_groups.size();
+  if (std::exchange(removed_group_count_, removed_count) == removed_count) return;
+  std::map<uint64_t, Status> errors;  // The order of a hash map would make simulations irreproducible.
+  for (const auto& [key, table] : tables_) {
+    if (Status status = check_groups_exist(*table); !status.ok())
+      errors.emplace(key.second, std::move(status));
+  }
+  for (const auto& [creation_id, error] : errors) context_.calls.abort_table_calls(creation_id, error);
 }
 
 void TableRegistry::on_view_change(GroupId group) {

@@ -13,7 +13,7 @@ namespace batchstore::client {
 // behind it, and every table once a group has restarted.
 class TableRegistry {
  public:
-  TableRegistry(ClientContext& context, const GroupClients& groups) : context_(context), groups_(groups) {}
+  TableRegistry(ClientContext& context, const GroupClients& groups);
 
   std::shared_ptr<const TableContext> get_table(const TableSpec& spec);
   // Call before each call on `table`. Asks for the groups that the client lacks, and aborts the calls on a
@@ -21,10 +21,13 @@ class TableRegistry {
   void refresh_table(const TableContext& table);
   // Fails while the client has not learned of all the groups that store `table`.
   Status check_groups(const TableContext& table) const;
+  // Returns kNotFound if a group of `table` has been removed, so that the table has migrated or was dropped.
+  Status check_groups_exist(const TableContext& table) const;
   void on_topology_change();
   void on_view_change(GroupId group);
 
  private:
+  void refresh_views();
   void mark_missing_tables(std::vector<uint64_t> creation_ids);
 
   ClientContext& context_;
@@ -35,6 +38,7 @@ class TableRegistry {
   // then.
   std::vector<std::shared_ptr<TableContext>> unplaced_tables_;
   absl::flat_hash_set<uint64_t> missing_creation_ids_;  // The last list lacked them.
+  size_t removed_group_count_ = 0;
   bool has_seen_restart_ = false;
   std::vector<std::optional<uint64_t>> branch_ids_;  // By group, of its last view.
   std::vector<uint64_t> checked_leader_ids_;         // By group.

@@ -111,8 +111,7 @@ void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
 }
 
 void ImportCall::join_parts() {
-  LeaderLink& leader = groups_[get_operation_group(context_.config, spec_.pool)]->get_leader();
-  parts_ = std::make_unique<ImportParts>(context_, leader, spec_, part_, source_.source_id,
+  parts_ = std::make_unique<ImportParts>(context_, groups_, spec_, part_, source_.source_id,
                                          [this](bool has_progressed) {
                                            if (has_progressed) progress_time_ = context_.runtime.get_time();
                                            schedule_step();

@@ -12,10 +12,11 @@ Duration get_poll_interval(const ImportPart& part) {
 
 }  // namespace
 
-ImportParts::ImportParts(ClientContext& context, LeaderLink& leader, const TableSpec& table, ImportPart part,
-                         uint64_t source_id, absl::AnyInvocable<void(bool)> on_change)
+ImportParts::ImportParts(ClientContext& context, const GroupClients& groups, const TableSpec& table,
+                         ImportPart part, uint64_t source_id, absl::AnyInvocable<void(bool)> on_change)
     : context_(context),
-      leader_(leader),
+      groups_(groups),
+      pool_(table.pool),
       on_change_(std::move(on_change)),
       request_{.table = table,
                .part = part,
@@ -33,9 +34,10 @@ void ImportParts::mark_sent() {
 
 void ImportParts::send_request() {
   poll_timer_->set_deadline(context_.runtime.get_time() + get_poll_interval(request_.part));
-  if (is_awaiting_reply_ || !leader_.require_leader()) return;
+  LeaderLink& leader = groups_[get_operation_group(context_.config, pool_)]->get_leader();
+  if (is_awaiting_reply_ || !leader.require_leader()) return;
   is_awaiting_reply_ = true;
-  leader_.send_request(request_, [this, lifetime = std::weak_ptr(lifetime_)](Bytes frame) {
+  leader.send_request(request_, [this, lifetime = std::weak_ptr(lifetime_)](Bytes frame) {
     return lifetime.expired() || handle_reply(frame);
   });
 }

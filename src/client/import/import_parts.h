@@ -1,7 +1,7 @@
 // What one part of an import knows about the other parts. It polls the leader's ImportRegistry.
 #pragma once
 
-#include "client/links/leader_link.h"
+#include "client/group_client.h"
 #include "protocol/import_part_messages.h"
 
 namespace batchstore::client {
@@ -11,7 +11,7 @@ namespace batchstore::client {
 class ImportParts {
  public:
   // `on_change` runs after each reply. Its argument tells whether another part has made progress.
-  ImportParts(ClientContext& context, LeaderLink& leader, const TableSpec& table, ImportPart part,
+  ImportParts(ClientContext& context, const GroupClients& groups, const TableSpec& table, ImportPart part,
               uint64_t source_id, absl::AnyInvocable<void(bool)> on_change);
 
   void record_progress() { ++request_.progress_count; }
@@ -36,7 +36,8 @@ class ImportParts {
   Status make_failure(ErrorCode code, std::string_view cause) const;
 
   ClientContext& context_;
-  LeaderLink& leader_;
+  const GroupClients& groups_;
+  PoolId pool_;
   absl::AnyInvocable<void(bool)> on_change_;
   ImportPartRequest request_;
   ImportPartReply others_;  // The last reply that covered all parts.

@@ -6,7 +6,9 @@ namespace batchstore::client {
 
 ClusterFinder::ClusterFinder(ClientContext& context)
     : context_(context), timer_(context.runtime.create_timer([this] { probe_candidates(); })) {
-  for (const NodeConfig& node : context.config.coordinators) add_candidate(node);
+  for (const NodeConfig& node : context.config.coordinators) {
+    if (!node.is_removed) add_candidate(node);
+  }
   if (!candidates_.empty()) first_index_ = context.runtime.generate_random() % candidates_.size();
 }
 

@@ -13,6 +13,7 @@ constexpr Duration kRequestInterval = std::chrono::seconds(1);
 void CoordinatorLocator::continue_search() {
   const Duration now = context_.runtime.get_time();
   if (next_request_time_ > now || !std::exchange(next_request_time_, now + kRequestInterval)) return;
+  context_.topology.request_topologies();
   const std::vector<NodeConfig>& servers = context_.config.servers;
   uint64_t cursor =
       server_cursor_ ? *server_cursor_ + 1 : context_.runtime.generate_random() % servers.size();

@@ -65,6 +65,7 @@ Duration LeaderLink::get_silence_timeout() const {
 }
 
 bool LeaderLink::require_leader() {
+  if (is_removed()) return false;
   if (leader_ == nullptr) is_leader_required_ = true;
   // The checks stop while there is no call, even if a reply is outstanding.
   if ((leader_ == nullptr || needs_view_ || is_awaiting_leader()) && !check_timer_->is_set())
@@ -115,6 +116,7 @@ void LeaderLink::record_plan(const PlanReply& plan) {
 }
 
 void LeaderLink::refresh_view() {
+  if (is_removed()) return;
   const bool was_requested = std::exchange(needs_view_, true);
   if (context_.gateways != nullptr) context_.gateways->resume_checks();
   if (!is_direct()) return request_gateway_view();
@@ -130,6 +132,7 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 }
 
 Status LeaderLink::check_leader() const {
+  if (is_removed()) return {};
   if (uses_coordinators()) {
     // After the loss of the gateways, only the next request starts the search for the leader.
     const bool is_idle = leader_ == nullptr && !is_leader_required_ && !check_timer_->is_set();
@@ -171,6 +174,10 @@ void LeaderLink::schedule_check(Duration delay) {
 
 // A successor announces itself, so probes only need to find one to which the client had no connection.
 void LeaderLink::run_check() {
+  if (is_removed()) {
+    if (leader_ != nullptr) replace_leader(nullptr);
+    return locator_.end_search();
+  }
   if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
   if (is_leader_suspected()) {
     for (const auto& coordinator : coordinators_) send_probe(*coordinator);

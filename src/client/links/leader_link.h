@@ -77,6 +77,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   Duration get_silence_timeout() const;
   uint64_t register_request(ReplyHandler on_reply);
   bool is_direct() const { return route_.kind == PlanRoute::Kind::kLeader; }
+  bool is_removed() const { return context_.config.is_group_removed(group_); }
   bool uses_coordinators() const;
   bool is_awaiting_leader() const;
   void watch_leader(Duration now);

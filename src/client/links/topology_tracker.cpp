@@ -12,10 +12,12 @@ absl::StatusOr<ClusterConfig> read_groups(const Topology& topology) {
   if (topology.group_count == 0 || topology.group_count > kMaxGroupCount)
     return make_invalid_argument("it has {} groups", topology.group_count);
   ClusterConfig config{.group_count = topology.group_count, .group_pools = topology.group_pools};
+  config.removed_groups = topology.removed_groups;
   config.set_pools(topology.list_pools());
   BATCHSTORE_RETURN_IF_ERROR(check_group_pools(config));
   for (const auto* nodes : {&topology.servers, &topology.coordinators}) {
     std::vector<bool> has_node(topology.group_count);
+    for (const GroupId group : topology.removed_groups) has_node[group] = true;
     for (const TopologyNode& node : *nodes) {
       if (node.group >= topology.group_count)
         return make_invalid_argument("{} is in group {} of {}", node.name, node.group, topology.group_count);
@@ -52,6 +54,7 @@ TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Lay
   config_.servers.clear();
   config_.gateways.clear();
   config_.group_count = 0;
+  config_.removed_groups.clear();
 }
 
 absl::Status TopologyTracker::merge_topology(const Topology& topology) {
@@ -101,6 +104,9 @@ void TopologyTracker::merge_pools(const ClusterConfig& received) {
   config_.set_pools(std::move(pools));
   if (received.group_count > config_.group_count) config_.group_pools = received.group_pools;
   config_.group_count = std::max(config_.group_count, received.group_count);
+  // Each file has the removals of all earlier ones.
+  if (received.removed_groups.size() > config_.removed_groups.size())
+    config_.removed_groups = received.removed_groups;
 }
 
 absl::Status TopologyTracker::merge_nodes(const Topology& topology) {

@@ -8,7 +8,8 @@
 
 namespace batchstore::client {
 
-// Invariant: a pool keeps its layout and a group its pool, and nodes, groups and pools are only appended.
+// Invariant: a pool keeps its layout and a group its pool, and nodes, groups and pools are only appended. A
+// removed group stays removed.
 class TopologyTracker {
  public:
   // With a null `layout`, only the coordinators' addresses in `config` are used until the first merge.
@@ -31,6 +32,11 @@ class TopologyTracker {
   // Takes only the addresses of the known coordinators, from a server's reply. Calls `on_change` if one
   // differs.
   void merge_coordinator_addresses(const Topology& topology);
+  // A removed group's nodes cannot announce their removal, so a group that seems down asks for the others'.
+  void request_topologies() {
+    if (on_request_) on_request_();
+  }
+  void set_request_handler(Callback on_request) { on_request_ = std::move(on_request); }
   void set_read_budget(uint32_t read_budget) { config_.read_budget = read_budget; }
 
  private:
@@ -40,6 +46,7 @@ class TopologyTracker {
   ClusterConfig config_;
   PoolLayouts layouts_;
   Callback on_change_;
+  Callback on_request_;
   uint64_t first_hash_ = 0;
   uint32_t max_datagram_bytes_ = config_.limits.datagram_bytes;
 };

@@ -74,14 +74,15 @@ class ClusterLauncher {
     if (!can_serve_without(node)) {
       const ClusterConfig& config = session_.get_config();
       failed_pools_.insert(config.get_pool_id(node.config->group));
-      if (!has_group(node.role) || failed_pools_.size() == config.count_pools()) return cause;
+      if (!has_group(node.role) || failed_pools_.size() == list_remaining_pools(config).size()) return cause;
     }
     warnings_.emplace_back(cause.message());
     first_start_failure_.Update(cause);
     return absl::OkStatus();
   }
 
-  absl::Status start_nodes(const std::vector<Node>& nodes) {
+  absl::Status start_nodes(std::vector<Node> nodes) {
+    std::erase_if(nodes, [](const Node& node) { return node.config->is_removed; });
     running_nodes_.insert(running_nodes_.end(), nodes.begin(), nodes.end());
     for (const StartFailure& failure :
          session_.get_supervisor().start_nodes(session_.get_client(), nodes, timeout_)) {
@@ -149,7 +150,7 @@ class ClusterLauncher {
 bool has_readable_pool(ClusterSession& session) {
   const ClusterStatus status = session.query_status();
   const auto accepts_reads = [&](GroupId group) { return status.groups[group].leader_status.accepts_reads; };
-  for (PoolId pool = 0; pool < session.get_config().count_pools(); ++pool) {
+  for (const PoolId pool : list_remaining_pools(session.get_config())) {
     if (std::ranges::all_of(session.get_config().list_groups(pool), accepts_reads)) return true;
   }
   return false;

@@ -1,6 +1,7 @@
 #include "cluster/maintenance/expansion.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/maintenance/blocking_store.h"
 #include "cluster/plan/cluster_creation.h"
@@ -57,7 +58,8 @@ absl::Status undo_expansion(size_t server_count, GroupId group_count, const std:
   config.servers.resize(server_count);
   config.group_count = group_count;
   config.group_pools.resize(std::min<size_t>(config.group_pools.size(), group_count));
-  while (config.list_groups(config.count_pools() - 1).empty()) config.other_pools.pop_back();
+  while (config.count_pools() > 1 && std::ranges::count(config.group_pools, config.count_pools() - 1) == 0)
+    config.other_pools.pop_back();
   std::erase_if(config.coordinators, [&](const NodeConfig& node) { return node.group >= group_count; });
   return absl::OkStatus();
 }
@@ -103,6 +105,43 @@ absl::StatusOr<PoolId> find_or_append_pool(const ExpansionOptions& options, uint
   return append_pool(request, config.get_read_budget(find_pool(config, "").value()), config);
 }
 
+// Returns the spares with which `added_count` servers form further groups. They come from the groups that
+// have the most.
+std::vector<Node> select_spares(const ClusterConfig& config, const ClusterStatus& status, PoolId pool,
+                                uint32_t position_count, uint32_t added_count, uint32_t kept_spare_count) {
+  std::map<GroupId, std::vector<Node>> spares;
+  uint32_t server_count = added_count;
+  for (const NodeStatus& node : status.nodes) {
+    const GroupId group = node.node.config->group;
+    if (node.state != NodeState::kSpare || node.is_drained || node.node.index >= config.servers.size() ||
+        config.get_pool_id(group) != pool || !status.groups[group].is_serving())
+      continue;
+    spares[group].push_back(node.node);
+    ++server_count;
+  }
+  const uint32_t group_count = (server_count - std::min(server_count, kept_spare_count)) / position_count;
+  std::vector<Node> selected;
+  while (added_count + selected.size() < size_t{group_count} * position_count) {
+    std::vector<Node>& candidates =
+        std::ranges::max_element(spares, {}, [](const auto& entry) { return entry.second.size(); })->second;
+    selected.push_back(candidates.back());
+    candidates.pop_back();
+  }
+  return selected;
+}
+
+// Removes `spares` from their groups, and adds them to `hosts`.
+std::vector<ServerId> release_spares(const std::vector<Node>& spares, std::vector<Host>& hosts,
+                                     TopologyEdit& edit) {
+  std::vector<ServerId> ids;
+  for (const Node& spare : spares) ids.push_back(spare.index);
+  for (const Host& host : release_servers(ids, edit.config))
+    std::ranges::find(hosts, host.name, &Host::name)->server_count += host.server_count;
+  edit.drained_servers = spares;
+  edit.stopped_nodes.insert(edit.stopped_nodes.end(), spares.begin(), spares.end());
+  return ids;
+}
+
 }  // namespace
 
 absl::StatusOr<TopologyEdit> expand_cluster(const ClusterConfig& config, const ClusterStatus& status,
@@ -121,26 +160,35 @@ absl::StatusOr<TopologyEdit> expand_cluster(const ClusterConfig& config, const C
       append_missing_nodes(config, role, edit.config, edit.stopped_nodes);
     hosts = list_target_hosts(edit.config, options);
   }
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Host> added_hosts,
-                              subtract_existing_servers(edit.config, hosts));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<Host> added_hosts, subtract_existing_servers(edit.config, hosts));
   TopologyOptions topology = infer_topology_options(config);
   topology.gateways = options.gateways;
   const uint32_t added_count = count_servers(added_hosts);
   BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool, find_or_append_pool(options, added_count, edit.config));
-  if (!topology.gateways.count && config.gateways.size() == choose_gateway_count(config.servers.size()))
-    topology.gateways.count = choose_gateway_count(edit.config.servers.size() + added_count);
+  const size_t server_count = count_servers(describe_hosts(edit.config));
+  if (!topology.gateways.count &&
+      config.gateways.size() == choose_gateway_count(count_servers(describe_hosts(config))))
+    topology.gateways.count = choose_gateway_count(server_count + added_count);
+  const PoolConfig pool_config = edit.config.get_pool(pool);
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout,
+                              make_layout(pool_config.code, pool_config.layout_server_count));
+  const uint32_t position_count = layout->get_parameters().position_count;
+  std::vector<ServerId> spares;
+  if (options.kept_spare_count) {
+    spares = release_spares(
+        select_spares(edit.config, status, pool, position_count, added_count, *options.kept_spare_count),
+        added_hosts, edit);
+  }
   if (is_local) {
-    const PoolConfig pool_config = edit.config.get_pool(pool);
-    BATCHSTORE_ASSIGN_OR_RETURN(const auto layout,
-                                make_layout(pool_config.code, pool_config.layout_server_count));
-    const size_t node_count =
-        added_count +
-        added_count / layout->get_parameters().position_count * topology.coordinators_per_group +
-        topology.gateways.count.value_or(0);
+    const size_t placed_count = added_count + spares.size();
+    const size_t node_count = placed_count + placed_count / position_count * topology.coordinators_per_group +
+                              topology.gateways.count.value_or(0);
     topology.port_count = static_cast<int>(2 * node_count + 1);
     BATCHSTORE_ASSIGN_OR_RETURN(topology.first_port, ports.reserve_port_range(topology.port_count));
   }
+  const auto first_server = static_cast<ServerId>(edit.config.servers.size());
   BATCHSTORE_RETURN_IF_ERROR(place_groups(added_hosts, pool, topology, edit.config));
+  inherit_disks(spares, first_server, edit.config);
   BATCHSTORE_RETURN_IF_ERROR(place_shared_nodes(added_hosts, topology, edit.config));
   append_missing_nodes(config, NodeRole::kGateway, edit.config, edit.stopped_nodes);
   return edit;

@@ -14,6 +14,8 @@ struct ExpansionOptions {
   // default.
   PoolRequest pool;
   bool may_create_pool = false;
+  // If set, the pool's spares complete further groups, as long as it keeps so many. Requires Role::kNode.
+  std::optional<uint32_t> kept_spare_count;
   // Without a count or hosts, a cluster that has the default number of gateways keeps following that default.
   GatewayOptions gateways;
 };

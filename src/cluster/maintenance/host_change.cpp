@@ -157,7 +157,7 @@ absl::Status check_earlier_leader_deposable(ClusterSession& session, const Clust
     GroupView& view = views[config.servers[server].group];
     if (reply != nullptr && reply->view.epoch > view.epoch) view = reply->view;
   }
-  for (GroupId group = 0; group < views.size(); ++group) {
+  for (const GroupId group : list_remaining_groups(config)) {
     GroupView& view = views[group];
     if (view.members.empty()) {
       for (const ServerId server :

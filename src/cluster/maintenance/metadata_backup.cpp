@@ -76,7 +76,8 @@ bool is_local_node(ClusterSession& session, const Node& node) {
 
 // A node that fails to start counts as silent.
 void start_local_nodes(ClusterSession& session, std::vector<Node> nodes, Duration timeout) {
-  std::erase_if(nodes, [&](const Node& node) { return !is_local_node(session, node); });
+  std::erase_if(nodes,
+                [&](const Node& node) { return node.config->is_removed || !is_local_node(session, node); });
   if (nodes.empty()) return;
   if (const absl::Status status = session.start_nodes(nodes, timeout); !status.ok()) {
     fmt::print(stderr, "warning: {}\n", std::string(status.message()));
@@ -151,7 +152,8 @@ absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem
   Backup backup{config.cluster_id};
   for (GroupId group = 0; group < config.group_count; ++group) {
     BATCHSTORE_ASSIGN_OR_RETURN(backup.views.emplace_back(), read_complete_view(store, group));
-    if (backup.views.back().empty()) return make_failed_precondition("etcd has no view of group {}", group);
+    if (backup.views.back().empty() && !config.is_group_removed(group))
+      return make_failed_precondition("etcd has no view of group {}", group);
   }
   // Read last, the catalog is at least as new as the one that each view was fenced with.
   BATCHSTORE_ASSIGN_OR_RETURN(const Catalog catalog, store.read_catalog());
@@ -168,7 +170,7 @@ absl::Status restore_metadata(ClusterSession& session, const std::filesystem::pa
   BATCHSTORE_RETURN_IF_ERROR(create_key(store, kCatalogKey, backup.catalog));
   for (GroupId group = 0; group < backup.views.size(); ++group) {
     BATCHSTORE_ASSIGN_OR_RETURN(const Buffer stored_view, read_complete_view(store, group));
-    if (stored_view == backup.views[group]) continue;
+    if (stored_view == backup.views[group] || session.get_config().is_group_removed(group)) continue;
     BATCHSTORE_RETURN_IF_ERROR(create_key(store, get_view_key(group), backup.views[group]));
   }
   return absl::OkStatus();

@@ -22,6 +22,7 @@ std::deque<Node> order_restarts(const ClusterStatus& status, const std::vector<N
   });
   std::deque<Node> queue;
   for (const Node& node : nodes) {
+    if (node.config->is_removed) continue;
     if (status.get_node(node).state == NodeState::kDown) {
       fmt::print(stderr, "skipping {}, which is down\n", node.get_name());
     } else if (node.role == NodeRole::kEtcd && has_stopped_etcd_member) {
@@ -32,7 +33,8 @@ std::deque<Node> order_restarts(const ClusterStatus& status, const std::vector<N
     }
   }
   std::ranges::stable_sort(queue, {}, [&](const Node& node) {
-    return std::tuple(node.role != NodeRole::kEtcd, node.role,
+    // A removed group completes its pool's operations until the next group has the new file.
+    return std::tuple(node.role != NodeRole::kEtcd, node.role, status.get_node(node).has_other_group(),
                       status.get_node(node).state == NodeState::kLeader, node.config->group);
   });
   return queue;

@@ -42,8 +42,9 @@ class TopologyChange {
           add_error_context("nothing was changed; start the cluster first, or repair etcd",
                             check_etcd_writable(status, options_.repairs_cluster)));
     }
-    if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
-      return make_failed_precondition("group 0 has no leader; start the cluster first");
+    const GroupId first_group = status.get_first_group();
+    if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups[first_group].leader)
+      return make_failed_precondition("group {} has no leader; start the cluster first", first_group);
     if (!options_.is_plan_only && options_.drains_departing_host) {
       BATCHSTORE_RETURN_IF_ERROR(
           add_error_context("nothing was changed; start or repair etcd first", start_etcd_quorum(status)));
@@ -73,9 +74,10 @@ class TopologyChange {
          {NodeRole::kWitness, NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
       start_stopped_nodes(role);
     BATCHSTORE_RETURN_IF_ERROR(restart_outdated_coordinators(*session_, hosts_, options_.timeout));
+    stop_removed_group();
     BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
       BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
-      return session_->get_client().activate_groups(*status.groups.front().leader);
+      return session_->get_client().activate_groups(*status.groups[status.get_first_group()].leader);
     }));
     BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
       return check_cluster_ready(status, started_gateways_);
@@ -263,6 +265,14 @@ class TopologyChange {
     }
   }
 
+  void stop_removed_group() {
+    std::vector<Node> nodes = list_nodes(session_->get_config());
+    std::erase_if(nodes, [&](const Node& node) {
+      return !node.config->is_removed || node.config->group != options_.removed_group;
+    });
+    if (!nodes.empty()) stop_nodes(nodes);
+  }
+
   // No coordinator learns of a server before it has replied, so an expansion that fails here can be undone.
   absl::Status start_added_servers() {
     std::vector<Node> servers = list_nodes(session_->get_config(), NodeRole::kServer);
@@ -358,6 +368,7 @@ class TopologyChange {
     BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
       BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
       for (const GroupStatus& group : status.groups) {
+        if (group.is_removed) continue;
         const GroupView& view = group.leader_status.view;
         if (!find_replaced_positions(config, view).empty() || !find_replaced_witnesses(config, view).empty())
           return absl::UnavailableError(group.leader->get_name() +

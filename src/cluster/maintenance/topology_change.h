@@ -13,9 +13,10 @@ struct ChangeOptions {
   bool is_plan_only = false;                   // Only rewrites the directory's files.
   // Also starts the members and etcd members that are down, and does not require a leader.
   bool repairs_cluster = false;
-  std::string departing_host;          // It is skipped if it belongs to another cluster by now.
-  bool drains_departing_host = false;  // The groups of its servers then need a leader before the edit.
-  Role role = Role::kAdministrator;    // Of the session that the edit receives.
+  std::string departing_host;            // It is skipped if it belongs to another cluster by now.
+  bool drains_departing_host = false;    // The groups of its servers then need a leader before the edit.
+  std::optional<GroupId> removed_group;  // Its nodes stop once no coordinator relies on them.
+  Role role = Role::kAdministrator;      // Of the session that the edit receives.
 };
 
 struct TopologyEdit {

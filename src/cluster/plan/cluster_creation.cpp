@@ -56,8 +56,9 @@ absl::StatusOr<std::vector<PoolRequest>> list_pool_requests(const ClusterOptions
 std::string describe_pool(const ClusterConfig& config, PoolId pool, const LayoutParameters& parameters) {
   const uint32_t server_count = count_pool_servers(config, pool);
   const size_t group_count = config.list_groups(pool).size();
-  const auto coordinator_count = std::ranges::count_if(
-      config.coordinators, [&](const NodeConfig& node) { return config.get_pool_id(node.group) == pool; });
+  const auto coordinator_count = std::ranges::count_if(config.coordinators, [&](const NodeConfig& node) {
+    return !node.is_removed && config.get_pool_id(node.group) == pool;
+  });
   const uint32_t read_budget = config.get_read_budget(pool);
   const bool is_named = config.count_pools() > 1 || config.pool_name != kDefaultPoolName;
   return fmt::format(

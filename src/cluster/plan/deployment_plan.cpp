@@ -49,7 +49,8 @@ void warn_of_zone_losses(DeploymentPlan& plan) {
 
 void compute_tolerances(DeploymentPlan& plan) {
   const ClusterConfig& config = plan.config;
-  for (GroupId group = 0; group < config.group_count; ++group) {
+  plan.zone_losses.resize(config.group_count);
+  for (const GroupId group : list_remaining_groups(config)) {
     const Layout& layout = *plan.layouts[config.get_pool_id(group)];
     NodeConfigs members;
     for (const ServerId id : list_initial_members(config, group, layout.get_parameters().position_count))
@@ -58,17 +59,17 @@ void compute_tolerances(DeploymentPlan& plan) {
     for (const NodeConfig& node : config.coordinators) {
       if (node.group == group) coordinators.push_back(&node);
     }
-    plan.tolerances.push_back(compute_group_tolerance(layout, config.limits, members, coordinators));
-    plan.zone_losses.push_back(list_zone_losses(layout, config, members, coordinators));
+    plan.tolerances[group] = compute_group_tolerance(layout, config.limits, members, coordinators);
+    plan.zone_losses[group] = list_zone_losses(layout, config, members, coordinators);
   }
   warn_of_zone_losses(plan);
   const auto weakest =
-      std::ranges::find(plan.tolerances, 0U, [](const GroupTolerance& group) { return group.hosts.servers; });
+      std::ranges::find(plan.tolerances, 0U, [](const auto& entry) { return entry.second.hosts.servers; });
   if (weakest != plan.tolerances.end()) {
     plan.warnings.push_back(
         fmt::format("a host holds more than f = {} servers of a group, so the guarantees do not "
                     "cover its loss; spread the servers over more hosts",
-                    get_parameters(plan, weakest - plan.tolerances.begin()).fault_limit));
+                    get_parameters(plan, weakest->first).fault_limit));
   }
   if (config.etcd.members.size() == 1) {
     plan.warnings.emplace_back(
@@ -103,15 +104,15 @@ absl::Status check_etcd_security(const DeploymentPlan& plan, const PlanOptions& 
 absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group) {
   BATCHSTORE_ASSIGN_OR_RETURN(plan.layouts, make_pool_layouts(plan.config));
   compute_tolerances(plan);
-  const auto group = std::ranges::find(plan.tolerances.begin() + first_group, plan.tolerances.end(), 0U,
-                                       [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
+  const auto group = std::ranges::find(plan.tolerances.lower_bound(first_group), plan.tolerances.end(), 0U,
+                                       [](const auto& entry) { return entry.second.hosts.data; });
   if (group == plan.tolerances.end() || allows_data_loss) return absl::OkStatus();
-  const LayoutParameters& parameters = get_parameters(plan, group - plan.tolerances.begin());
+  const LayoutParameters& parameters = get_parameters(plan, group->first);
   return make_invalid_argument(
       "the loss of one host could lose data: a host holds more than {} of the {} servers of group {} ({}); "
       "spread the servers over more hosts, or pass --allow-data-loss",
-      compute_recoverable_loss_count(parameters, plan.config.limits), parameters.position_count,
-      group - plan.tolerances.begin(), parameters.spec);
+      compute_recoverable_loss_count(parameters, plan.config.limits), parameters.position_count, group->first,
+      parameters.spec);
 }
 
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,

@@ -1,6 +1,8 @@
 // `cluster plan`: from a host list to a directory with everything that a deployment needs.
 #pragma once
 
+#include <map>
+
 #include "cluster/plan/cluster_creation.h"
 #include "cluster/plan/zone_loss.h"
 
@@ -20,7 +22,7 @@ struct PlanOptions {
 struct DeploymentPlan {
   ClusterConfig config;
   PoolLayouts layouts;
-  std::vector<GroupTolerance> tolerances;          // By group.
+  std::map<GroupId, GroupTolerance> tolerances;    // Omits the removed groups.
   std::vector<std::vector<ZoneLoss>> zone_losses;  // By group.
   std::vector<std::string> warnings;
 };

@@ -278,28 +278,33 @@ std::vector<Host> take_servers(uint32_t server_count, std::vector<Host>& hosts) 
 }
 
 absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const TopologyOptions& options,
-                          ClusterConfig& config) {
+                          ClusterConfig& config, std::optional<uint32_t> added_group_count) {
   const PoolConfig pool_config = config.get_pool(pool);
   BATCHSTORE_ASSIGN_OR_RETURN(const auto layout,
                               make_layout(pool_config.code, pool_config.layout_server_count));
   const uint32_t position_count = layout->get_parameters().position_count;
   ZoneArranger arranger(hosts, *layout);
   NodePlacer placer(hosts, options, config);
-  const uint32_t added_group_count = count_servers(hosts) / position_count;
-  std::vector<GroupId> group_ids = added_group_count == 0 ? config.list_groups(pool) : std::vector<GroupId>();
-  while (group_ids.size() < added_group_count) {
+  if (!added_group_count) added_group_count = count_servers(hosts) / position_count;
+  std::vector<GroupId> group_ids =
+      added_group_count == 0U ? config.list_groups(pool) : std::vector<GroupId>();
+  if (added_group_count == 0U && group_ids.empty()) {
+    return make_invalid_argument("pool '{}' has no group, so it needs at least {} servers",
+                                 pool_config.pool_name, position_count);
+  }
+  while (group_ids.size() < *added_group_count) {
     group_ids.push_back(config.group_count++);
     if (pool == 0) continue;
     config.group_pools.resize(config.group_count);
     config.group_pools.back() = pool;
   }
   std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, group_ids.size());
-  if (added_group_count == 0)
+  if (added_group_count == 0U)
     std::ranges::rotate(groups, groups.end() - config.servers.size() % groups.size());
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const GroupId group = group_ids[group_index];
     std::vector<HostIndex>& servers = groups[group_index];
-    if (added_group_count != 0) {
+    if (added_group_count != 0U) {
       order_positions(hosts, position_count, servers);
       arranger.arrange_members(std::span(servers).first(position_count));
     }
@@ -307,12 +312,42 @@ absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const Top
       const std::string name = fmt::format("server-{}", config.servers.size());
       config.servers.push_back(placer.make_node(NodeRole::kServer, name, group, hosts[host]));
     }
-    for (uint32_t index = 0; added_group_count != 0 && index < options.coordinators_per_group; ++index) {
+    for (uint32_t index = 0; added_group_count != 0U && index < options.coordinators_per_group; ++index) {
       const std::string name = fmt::format("coordinator-{}", config.coordinators.size());
       config.coordinators.push_back(placer.place_control_node(NodeRole::kCoordinator, name, group));
     }
   }
   return placer.check_port_range();
+}
+
+std::vector<Host> release_servers(std::span<const ServerId> servers, ClusterConfig& config) {
+  std::vector<Host> hosts;
+  for (const ServerId id : servers) {
+    NodeConfig& server = config.servers[id];
+    server.is_removed = true;
+    auto host = std::ranges::find(hosts, get_host(server), &Host::name);
+    if (host == hosts.end()) host = hosts.insert(host, {get_host(server), 0, server.rack, server.zone});
+    ++host->server_count;
+  }
+  return hosts;
+}
+
+// The directory may be a mount point, so only a subdirectory is certain to be on the same disk.
+void inherit_disks(std::span<const ServerId> released, ServerId first_server, ClusterConfig& config) {
+  const std::filesystem::path data_root = infer_data_root(config);
+  const auto has_default_directory = [&](const NodeConfig& server) {
+    return server.data_directory == data_root / server.name / "data";
+  };
+  for (const ServerId id : released) {
+    const NodeConfig& previous = config.servers[id];
+    if (has_default_directory(previous)) continue;
+    const auto successor = std::find_if(
+        config.servers.begin() + first_server, config.servers.end(), [&](const NodeConfig& server) {
+          return get_host(server) == get_host(previous) && has_default_directory(server);
+        });
+    if (successor != config.servers.end())
+      successor->data_directory = previous.data_directory / successor->name;
+  }
 }
 
 absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
@@ -410,7 +445,7 @@ absl::Status vacate_host(const std::string& host, ClusterConfig& config,
         std::pair(NodeRole::kEtcd, &config.etcd.members), std::pair(NodeRole::kWitness, &config.witnesses),
         std::pair(NodeRole::kGateway, &config.gateways)}) {
     for (NodeConfig& node : *nodes) {
-      if (is_leaving(node)) node = placer.place_control_node(role, node.name, node.group);
+      if (is_leaving(node) && !node.is_removed) node = placer.place_control_node(role, node.name, node.group);
     }
   }
   update_etcd_endpoints(config.etcd);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "cluster/plan/host_list.h"
 #include "config/cluster_config.h"
@@ -35,10 +36,17 @@ struct TopologyOptions {
 // Returns the same list with those servers.
 std::vector<Host> take_servers(uint32_t server_count, std::vector<Host>& hosts);
 
-// Appends the hosts' servers to `pool`: as new groups with their coordinators, or if they are too few for a
-// group, as spares of the existing ones.
+// Appends the hosts' servers to `pool`: as `added_group_count` new groups with their coordinators and spares,
+// or if that is 0, as spares of the existing ones. By default, they form as many groups as they can.
 absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const TopologyOptions& options,
-                          ClusterConfig& config);
+                          ClusterConfig& config, std::optional<uint32_t> added_group_count = {});
+
+// Marks `servers` as removed, and returns their hosts. A server keeps its group for life, so one that moves
+// to another group is appended again.
+std::vector<Host> release_servers(std::span<const ServerId> servers, ClusterConfig& config);
+// Gives the servers from `first_server` on the disks of those `released` servers of their hosts whose
+// directories an operator has chosen.
+void inherit_disks(std::span<const ServerId> released, ServerId first_server, ClusterConfig& config);
 
 // Places the nodes that serve all pools, such as etcd's members and the gateways.
 absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,

@@ -77,8 +77,8 @@ absl::Status complete_topology_change(ClusterSession& session, RemoteHosts& host
   const ClusterStatus status = session.query_status();
   const auto running_count = std::ranges::count_if(status.nodes, &NodeStatus::get_coordinator_status);
   const bool is_file_in_use = std::ssize(list_outdated_coordinators(config, status)) < running_count;
-  const bool lacks_leader =
-      std::ranges::any_of(status.groups, [](const GroupStatus& group) { return !group.leader; });
+  const bool lacks_leader = std::ranges::any_of(
+      status.groups, [](const GroupStatus& group) { return !group.leader && !group.is_removed; });
   if ((!is_file_in_use && !lacks_leader) || count_known_servers(config, status) < config.servers.size())
     return absl::OkStatus();
   return restart_outdated_coordinators(session, hosts, timeout);

@@ -16,7 +16,7 @@ void find_leaders(const ClusterConfig& config, ClusterStatus& status) {
   const auto is_known_server = [&](const Member& member) { return member.server < config.servers.size(); };
   for (NodeStatus& node : status.nodes) {
     const CoordinatorStatus* reply = node.get_coordinator_status();
-    if (reply == nullptr || !reply->is_leader) continue;
+    if (reply == nullptr || !reply->is_leader || node.has_other_group()) continue;
     GroupStatus& group = status.groups[node.node.config->group];
     if (reply->view.members.size() != group.layout->get_parameters().position_count) continue;
     if (!std::ranges::all_of(reply->view.members, is_known_server)) {
@@ -29,7 +29,7 @@ void find_leaders(const ClusterConfig& config, ClusterStatus& status) {
 }
 
 void assign_positions(const ClusterConfig& config, ClusterStatus& status) {
-  for (GroupId id = 0; id < config.group_count; ++id) {
+  for (const GroupId id : list_remaining_groups(config)) {
     GroupStatus& group = status.groups[id];
     if (!group.leader)
       group.members = list_initial_members(config, id, group.layout->get_parameters().position_count);
@@ -89,6 +89,7 @@ void summarize_groups(const Limits& limits, ClusterStatus& status) {
   }
   for (GroupId id = 0; id < status.groups.size(); ++id) {
     GroupStatus& group = status.groups[id];
+    if (group.is_removed) continue;
     if (group.leader_status.accepts_reads) {
       group.current_batch_size = get_current_batch_size(group.layout->get_parameters(), planned_counts[id]);
     }
@@ -118,7 +119,7 @@ std::optional<std::string> find_unreadable_table(const Layout& layout, const Clu
 void summarize_metadata(ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     const CoordinatorStatus* reply = node.get_coordinator_status();
-    if (reply == nullptr) continue;
+    if (reply == nullptr || node.has_other_group()) continue;
     status.etcd.endpoint_count = std::max(status.etcd.endpoint_count, reply->etcd.endpoint_count);
     status.etcd.add_problems(reply->etcd);
     GroupStatus& group = status.groups[node.node.config->group];
@@ -155,11 +156,16 @@ const NodeStatus& ClusterStatus::get_node(const Node& node) const {
   return *std::ranges::find(nodes, node.config, [](const NodeStatus& status) { return status.node.config; });
 }
 
+GroupId ClusterStatus::get_first_group() const {
+  return std::ranges::find(groups, false, &GroupStatus::is_removed) - groups.begin();
+}
+
 ClusterStatus derive_cluster_status(const ClusterConfig& config, const PoolLayouts& layouts,
                                     std::vector<NodeReply> replies) {
   ClusterStatus status;
   for (GroupId group = 0; group < config.group_count; ++group)
-    status.groups.push_back({.layout = layouts[config.get_pool_id(group)]});
+    status.groups.push_back(
+        {.layout = layouts[config.get_pool_id(group)], .is_removed = config.is_group_removed(group)});
   for (const Node& node : list_nodes(config))
     status.nodes.push_back({node, std::move(replies[status.nodes.size()])});
   find_leaders(config, status);
@@ -248,7 +254,7 @@ bool is_etcd_down(const ClusterStatus& status) {
 
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
   const GroupStatus& state = status.groups[group];
-  if (state.is_serving()) return absl::OkStatus();
+  if (state.is_serving() || state.is_removed) return absl::OkStatus();
   if (!state.leader) {
     const std::string cause = is_etcd_down(status) ? "etcd is down" : state.metadata_error;
     return absl::UnavailableError(
@@ -305,6 +311,7 @@ absl::Status check_cluster_serving(const ClusterStatus& status) {
   const auto server_count = static_cast<size_t>(std::ranges::count_if(
       status.nodes, [](const NodeStatus& node) { return node.node.role == NodeRole::kServer; }));
   for (GroupId group = 0; group < status.groups.size(); ++group) {
+    if (status.groups[group].is_removed) continue;
     if (status.groups[group].leader_status.server_count >=
         server_count + status.groups[group].members.size()) {
       return absl::UnavailableError(

@@ -33,6 +33,10 @@ struct NodeStatus {
   const ServerStatus* get_server_status() const {
     return reply.ok() ? std::get_if<ServerStatus>(&*reply) : nullptr;
   }
+  // The coordinator still runs in a group that has been removed since.
+  bool has_other_group() const {
+    return get_coordinator_status() != nullptr && get_coordinator_status()->group != node.config->group;
+  }
   const GatewayStatus* get_gateway_status() const {
     return reply.ok() ? std::get_if<GatewayStatus>(&*reply) : nullptr;
   }
@@ -46,6 +50,7 @@ inline constexpr uint32_t kLimitingTokenUsePercent = 75;
 
 struct GroupStatus {
   std::shared_ptr<const Layout> layout;
+  bool is_removed = false;  // Then it has no members, and no check applies to it.
   std::optional<Node> leader;
   CoordinatorStatus leader_status;  // Default values without a leader.
   std::vector<ServerId> members;    // By position. Without a leader, the initial members.
@@ -68,6 +73,8 @@ struct ClusterStatus {
   EtcdHealth etcd;  // What the coordinators report.
 
   const NodeStatus& get_node(const Node& node) const;
+  // Returns the lowest group that has not been removed.
+  GroupId get_first_group() const;
 };
 
 // `replies` follows the order of list_nodes.

@@ -1,6 +1,7 @@
 // The output of `cluster status`.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cluster/plan/zone_loss.h"
@@ -23,7 +24,7 @@ std::string format_status_text(const ClusterConfig& config, const PoolLayouts& l
                                const ClusterStatus& status, bool lists_all_nodes);
 
 // Returns a table with one row per group and kind of failure domain.
-std::string format_tolerance_table(const std::vector<GroupTolerance>& groups);
+std::string format_tolerance_table(const std::map<GroupId, GroupTolerance>& groups);
 
 // Returns an empty line and a table with one row per group and zone, or nothing without zones.
 std::string format_zone_loss_table(const std::vector<std::vector<ZoneLoss>>& groups);

@@ -53,6 +53,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
   const CoordinatorStatus& leader = group.leader_status;
   Json json = {{"group", id},
                {"leader", group.leader ? Json(group.leader->get_name()) : Json()},
+               {"closed", false},
                {"epoch", leader.view.epoch},
                {"accepts_reads", leader.accepts_reads && !group.unreadable_table},
                {"accepts_writes", group.accepts_all_writes()},
@@ -70,6 +71,8 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"view_changes", leader.view_changes},
                {"evictions", leader.evictions},
                {"valid_witness_count", leader.valid_witness_count}};
+  if (leader.group_use != GroupUse::kOpen)
+    json.update({{"closed", true}, {"remaining_tables", leader.remaining_table_count}});
   if (!group.metadata_error.empty()) json["error"] = group.metadata_error;
   json.update(convert_tolerance_to_json(group.tolerance));
   return json;
@@ -107,7 +110,7 @@ Json convert_pool(const ClusterConfig& config, PoolId pool, const Layout& layout
   json.update(convert_layout(config, pool, layout, status));
   json.update({{"servers", count_pool_servers(config, pool)},
                {"groups", groups},
-               {"serving", std::ranges::all_of(groups, is_serving)}});
+               {"serving", !groups.empty() && std::ranges::all_of(groups, is_serving)}});
   return json;
 }
 
@@ -159,7 +162,8 @@ Json convert_status_to_json(const ClusterConfig& config, const PoolLayouts& layo
   const auto get_pool_name = [&](GroupId group) {
     return config.get_pool(config.get_pool_id(group)).pool_name;
   };
-  for (GroupId id = 0; id < status.groups.size(); ++id) {
+  json["removed_groups"] = config.removed_groups;
+  for (const GroupId id : list_remaining_groups(config)) {
     json["groups"].push_back(convert_group(id, status.groups[id]));
     json["groups"].back()["pool"] = get_pool_name(id);
   }

@@ -46,7 +46,7 @@ std::string format_group_table(const ClusterConfig& config, const ClusterStatus&
   }
   Table rows = {
       {"GROUP", "SERVICE", "LEADER", "EPOCH", "IN SYNC", "CATCHING UP", "DOWN", "SPARE", "CURRENT T'"}};
-  for (GroupId id = 0; id < status.groups.size(); ++id) {
+  for (const GroupId id : list_remaining_groups(config)) {
     const GroupStatus& group = status.groups[id];
     rows.push_back(
         {fmt::to_string(id), describe_service(group), group.leader ? group.leader->get_name() : "-",
@@ -133,18 +133,18 @@ char get_load_symbol(NodeState state, double rate, double full_rate) {
 
 }  // namespace
 
-std::string format_tolerance_table(const std::vector<GroupTolerance>& groups) {
+std::string format_tolerance_table(const std::map<GroupId, GroupTolerance>& groups) {
   Table rows = {{"GROUP", "DOMAIN", "LOSSES SURVIVED", "WITHIN F", "WITH WRITES", "WITH A COORDINATOR",
                  "WITHOUT DATA LOSS"}};
-  for (GroupId id = 0; id < groups.size(); ++id) {
-    const auto add_row = [&](const char* domain, const LossTolerance& losses) {
+  for (const auto& [id, tolerance] : groups) {
+    const auto add_row = [&, id = id](const char* domain, const LossTolerance& losses) {
       rows.push_back({fmt::to_string(id), domain, fmt::to_string(losses.get_survived_count()),
                       fmt::to_string(losses.servers), fmt::to_string(losses.writes),
                       fmt::to_string(losses.coordinators), fmt::to_string(losses.data)});
     };
-    add_row("host", groups[id].hosts);
-    if (const auto& racks = groups[id].racks) add_row("rack", *racks);
-    if (const auto& zones = groups[id].zones) add_row("zone", *zones);
+    add_row("host", tolerance.hosts);
+    if (const auto& racks = tolerance.racks) add_row("rack", *racks);
+    if (const auto& zones = tolerance.zones) add_row("zone", *zones);
   }
   return format_table(rows);
 }
@@ -164,9 +164,17 @@ std::string format_zone_loss_table(const std::vector<std::vector<ZoneLoss>>& gro
 
 std::string format_status_text(const ClusterConfig& config, const PoolLayouts& layouts,
                                const ClusterStatus& status, bool lists_all_nodes) {
-  std::vector<GroupTolerance> tolerances;
-  for (const GroupStatus& group : status.groups) tolerances.push_back(group.tolerance);
+  std::map<GroupId, GroupTolerance> tolerances;
   std::string warnings = format_etcd_problems(config.etcd, status.etcd);
+  for (const GroupId id : list_remaining_groups(config)) {
+    tolerances[id] = status.groups[id].tolerance;
+    const CoordinatorStatus& leader = status.groups[id].leader_status;
+    if (leader.group_use == GroupUse::kOpen) continue;
+    warnings += fmt::format(
+        "group {0} is closed, and still stores {1} tables; `cluster remove-group {0}` completes its "
+        "removal\n",
+        id, leader.remaining_table_count);
+  }
   if (config.witnesses.empty())
     warnings += "without witnesses, lookups are slower; run `cluster add-witnesses`\n";
   for (const std::string& warning : list_token_warnings(config, status)) warnings += warning + "\n";
@@ -183,11 +191,12 @@ std::string format_load_map(const ClusterConfig& config, const ClusterStatus& pr
                     std::chrono::duration<double>(interval).count());
   }
   std::string text;
-  for (GroupId id = 0; id < current.groups.size(); ++id) {
+  std::optional<PoolId> previous_pool;
+  for (const GroupId id : list_remaining_groups(config)) {
     const PoolId pool = config.get_pool_id(id);
     const double full_rate =
         config.get_read_budget(pool) == 0 ? std::ranges::max(rates) : config.get_read_budget(pool);
-    if (id == 0 || pool != config.get_pool_id(id - 1)) {
+    if (std::exchange(previous_pool, pool) != pool) {
       text += fmt::format("load by position: 0-9 tenths of {:.0f} tokens/s, . idle, + catching up, X down\n",
                           full_rate);
     }
