@@ -12,6 +12,7 @@ from batchstore._arguments import (
     check_text,
     check_type,
     convert_path,
+    convert_pool,
     convert_timeout,
     convert_unsigned,
     find_member,
@@ -97,7 +98,7 @@ class Table:
 
     @property
     def info(self) -> TableInfo:
-        """As of the last resize, refresh_info, or call with an id beyond the known row count."""
+        """As of the last resize, refresh_info, or call with an id beyond the row count or after a migration."""
         self._save_info()
         return self._info
 
@@ -143,6 +144,19 @@ class Table:
     def resize(self, row_count: int) -> None:
         """Adds unwritten rows, which every open handle can use at once. A table cannot shrink."""
         self._get_native_table().resize(convert_unsigned("row_count", row_count))
+
+    def migrate(self, pool: str | None = None, *, progress: bool | ProgressCallback = True) -> None:
+        """Moves the rows and optimizer states onto all groups of `pool`, by default the table's own.
+
+        Returns when the table has moved. Every handle keeps working, the rows keep their versions, and writes
+        pause briefly. `progress` is as in import_table; its total grows with the rows that change meanwhile.
+        """
+        on_progress = convert_progress(progress, f"migrating {self.name!r}")
+        self._get_native_table().migrate(convert_pool(pool), on_progress)
+
+    def cancel_migration(self) -> None:
+        """Abandons the table's migration, if one is in progress. Its caller gets CancelledError."""
+        self._get_native_table().cancel_migration()
 
     @property
     def name(self) -> str:

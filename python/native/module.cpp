@@ -207,6 +207,16 @@ void export_file(const Table& table, const Path& path, const std::string& tensor
   }));
 }
 
+void migrate_table(const Table& table, const std::string& pool, const nb::callable& on_progress) {
+  check_status(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
+    return table.migrate(pool, record_progress);
+  }));
+}
+
+void cancel_migration(const Table& table) {
+  check_status(run_interruptibly([=] { return table.cancel_migration(); }));
+}
+
 Table open_optimizer_state(const Table& table, OptimizerKind kind) {
   return get_value(run_interruptibly([=] { return table.open_optimizer_state(kind); }));
 }
@@ -254,6 +264,8 @@ void bind_classes(nb::module_& module) {
       .def("refresh_info", &refresh_info)
       .def("is_snapshot", &Table::is_snapshot)
       .def("resize", &resize_table)
+      .def("migrate", &migrate_table)
+      .def("cancel_migration", &cancel_migration)
       .def("get_creation_id", &Table::get_creation_id)
       .def("get_incarnation", &Table::get_incarnation)
       .def("open_optimizer_state", &open_optimizer_state)

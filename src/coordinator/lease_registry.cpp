@@ -84,6 +84,9 @@ std::vector<CatalogCommand> LeaseRegistry::advance_time(const Catalog& catalog, 
     const auto entry = previous.find(table.id);
     Lease& lease = leases_[table.id] =
         entry == previous.end() ? Lease{get_lease_duration(table)} : std::move(entry->second);
+    // The creator of a snapshot extends its lease as that of any operation, which is too long for a pause.
+    if (table.migration_role == MigrationRole::kPausingSnapshot)
+      lease.remaining_time = std::min(lease.remaining_time, get_lease_duration(table));
     lease.remaining_time -= elapsed_time;
     if (lease.remaining_time > Duration{}) continue;
     lease.remaining_time = kDropRetryInterval;

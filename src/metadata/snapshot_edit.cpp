@@ -151,7 +151,9 @@ void abandon_incomplete_operations(const Catalog& previous, Catalog& catalog) {
 
 TableSpec* find_referenced_table(Catalog& catalog, const TableReference& reference) {
   const auto table = std::ranges::find(catalog.tables, reference.id, &TableSpec::id);
-  return table != catalog.tables.end() && table->creation_id == reference.creation_id ? &*table : nullptr;
+  if (table == catalog.tables.end() || table->creation_id != reference.creation_id) return nullptr;
+  // An entry that has moved outlives a drop of its successor. Only the end of its lease refers to it as such.
+  return table->has_moved() && reference.origin_id != 0 ? nullptr : &*table;
 }
 
 void erase_table(Catalog& catalog, TableId id) {

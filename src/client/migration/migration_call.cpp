@@ -157,8 +157,10 @@ bool MigrationCall::fetch_views() {
     are_current = false;
   }
   if (!are_current) return false;
-  for (const TableSpec& table : list_with_states(attempt_.catalog, destination.id))
+  for (TableSpec& table : list_with_states(attempt_.catalog, destination.id)) {
+    table.name = attempt_.sources.front().name;  // For error messages.
     attempt_.destinations.emplace_back(table, context_.layouts[table.pool]);
+  }
   for (const GroupId group : get_destination().groups) attempt_.stripes[group];
   return true;
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/host_cache.h"
+#include "client/migration/resumable_write.h"
 #include "common/check.h"
 
 namespace batchstore::simulation {
@@ -22,6 +23,15 @@ Outcome get_failure_outcome(ErrorCode code) {
 }
 
 }  // namespace
+
+bool adopt_migration(const Catalog& catalog, TableSpec& spec) {
+  const TableSpec* entry = find_current_entry(catalog.tables, spec.get_origin_id());
+  if (entry == nullptr || entry->id == spec.id) return entry != nullptr;
+  const TableSpec previous = std::exchange(spec, *entry);
+  spec.incarnation = previous.incarnation;
+  spec.options.unwritten_rows = previous.options.unwritten_rows;
+  return true;
+}
 
 ClientNode::ClientNode(uint32_t index, ClientNode& neighbor)
     : ClientNode(neighbor.get_context(), index, neighbor.options_) {
@@ -48,26 +58,65 @@ CallId ClientNode::start_read(RecordedTable& table, std::vector<int64_t> ids, Du
   return start_reads({{&table, std::move(ids)}}, timeout, std::move(on_complete));
 }
 
+CallId ClientNode::start_attempts(std::vector<TableSpec> tables, bool follows, Duration deadline,
+                                  Attempt attempt, StatusCallback on_complete) {
+  if (!follows) return attempt(tables, std::move(on_complete));
+  return attempt(tables, [=, this, on_complete = std::move(on_complete)](const Status& status) mutable {
+    if (status.code != ErrorCode::kNotFound) return on_complete(status);
+    auto on_catalog = [=, this,
+                       on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+      if (!catalog.ok()) return on_complete(catalog.get_status());
+      if (!std::ranges::all_of(tables, [&](TableSpec& table) { return adopt_migration(*catalog, table); }))
+        return on_complete(status);
+      start_attempts(tables, true, deadline, attempt, std::move(on_complete));
+    };
+    core_->update_catalog(ListTables{}, deadline, std::move(on_catalog));
+  });
+}
+
 CallId ClientNode::start_reads(std::vector<std::pair<RecordedTable*, std::vector<int64_t>>> lookups,
                                Duration timeout, StatusCallback on_complete) {
-  auto calls = std::make_unique<std::deque<RowCall>>();
-  std::deque<TableSpec> specs;
-  std::vector<TableRows> table_rows;
+  auto calls = std::make_shared<std::deque<RowCall>>();
+  std::vector<TableSpec> specs;
+  bool follows = false;
   for (auto& [table, ids] : lookups) {
-    RowCall& call = calls->emplace_back(*table, std::move(ids));
+    calls->emplace_back(*table, std::move(ids));
     // Version 0 is an observation like any other.
     specs.emplace_back(table->spec).options.unwritten_rows = UnwrittenRows::kZeros;
-    table_rows.push_back({&specs.back(), call.ids, call.rows, call.versions});
+    follows |= table->may_migrate;
   }
-  return core_->get_rows(table_rows, {}, get_deadline(timeout),
-                         [this, calls = std::move(calls), start_time = get_true_time(),
-                          on_complete = std::move(on_complete)](const Status& status) mutable {
-                           for (RowCall& call : *calls) {
-                             if (status.ok()) record_read(call, start_time);
-                           }
-                           if (!status.ok()) spdlog::debug("a read failed: {}", status.message);
-                           on_complete(status);
-                         });
+  const Duration deadline = get_deadline(timeout);
+  // Migrations can take the tables to different pools.
+  const auto attempt = [this, calls, deadline](std::span<const TableSpec> tables, StatusCallback on_result) {
+    std::map<PoolId, std::vector<TableRows>> rows_by_pool;
+    for (size_t index = 0; index < tables.size(); ++index) {
+      RowCall& call = (*calls)[index];
+      rows_by_pool[tables[index].pool].push_back({&tables[index], call.ids, call.rows, call.versions});
+    }
+    struct Join {
+      size_t open_count = 0;
+      StatusCallback on_result;
+      Status status;
+    };
+    const auto join = std::make_shared<Join>(Join{rows_by_pool.size(), std::move(on_result)});
+    CallId id = 0;
+    for (const auto& [pool, rows] : rows_by_pool) {
+      id = core_->get_rows(rows, {}, deadline, [join](const Status& status) {
+        if (join->status.ok()) join->status = status;
+        if (--join->open_count == 0) join->on_result(join->status);
+      });
+    }
+    return id;
+  };
+  return start_attempts(std::move(specs), follows, deadline, attempt,
+                        [this, calls, start_time = get_true_time(),
+                         on_complete = std::move(on_complete)](const Status& status) mutable {
+                          for (RowCall& call : *calls) {
+                            if (status.ok()) record_read(call, start_time);
+                          }
+                          if (!status.ok()) spdlog::debug("a read failed: {}", status.message);
+                          on_complete(status);
+                        });
 }
 
 void ClientNode::record_read(RowCall& call, Duration start_time) {
@@ -112,8 +161,18 @@ CallId ClientNode::start_write(RecordedTable& table, WriteKind kind, std::vector
                               expected_version,
                               index_});
   }
-  return core_->write_rows(
-      table.spec, kind, call.ids, call.rows, expected_version, call.versions, get_deadline(timeout),
+  const Duration deadline = get_deadline(timeout);
+  const auto write = std::make_shared<client::ResumableWrite>(
+      client::ResumableWrite::Rows{call.ids, call.rows, call.versions});
+  const auto attempt = [=, this](std::span<const TableSpec> tables, StatusCallback on_result) {
+    const auto start_rows = [&](const client::ResumableWrite::Rows& rows, StatusCallback on_rows) {
+      return core_->write_rows(tables.front(), kind, rows.ids, rows.inputs, expected_version, rows.versions,
+                               deadline, std::move(on_rows));
+    };
+    return write->start_attempt(start_rows, std::move(on_result));
+  };
+  return start_attempts(
+      {table.spec}, table.may_migrate, deadline, attempt,
       [this, owner = std::move(owner), on_complete = std::move(on_complete)](const Status& status) mutable {
         record_write(*owner, status);
         on_complete(status);
@@ -150,7 +209,8 @@ void ClientNode::start_restore(TableSpec& table, const std::string& name, Durati
                                StatusCallback on_complete) {
   start_command(RestoreSnapshots{{{table, name}}}, timeout,
                 [&table, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
-                  if (const TableSpec* entry = catalog.ok() ? catalog->find_table(table.id) : nullptr)
+                  if (const TableSpec* entry =
+                          catalog.ok() ? find_current_entry(catalog->tables, table.get_origin_id()) : nullptr)
                     table.incarnation = entry->incarnation;
                   on_complete(catalog.get_status());
                 });

@@ -10,6 +10,10 @@ namespace batchstore::simulation {
 
 using TableCallback = absl::AnyInvocable<void(Result<TableSpec>)>;
 
+// Replaces `spec` by the table's entry in `catalog` if it has migrated, but keeps the handle's incarnation
+// and UnwrittenRows. Returns false if the table is gone.
+bool adopt_migration(const Catalog& catalog, TableSpec& spec);
+
 // Calls require a running client. After a crash their callbacks never run, and writes stay unknown.
 class ClientNode final : public Node {
  public:
@@ -41,6 +45,12 @@ class ClientNode final : public Node {
   void start_restore(TableSpec& table, const std::string& name, Duration timeout, StatusCallback on_complete);
   void start_command(CatalogCommand command, Duration timeout,
                      absl::AnyInvocable<void(Result<Catalog>)> on_complete);
+
+  // Starts a call on copies of `tables`. If `follows`, repeats it on their new entries after a migration, as
+  // the public client does.
+  using Attempt = std::function<CallId(std::span<const TableSpec>, StatusCallback)>;
+  CallId start_attempts(std::vector<TableSpec> tables, bool follows, Duration deadline, Attempt attempt,
+                        StatusCallback on_complete);
 
   ClientCore& get_core() { return *core_; }
 

@@ -17,7 +17,7 @@ std::set<StripeId> list_used_stripes(const RecordedTable& table, const Placement
   std::set<StripeId> stripes;
   for (const auto& [id, row] : table.rows) stripes.insert(placement.locate_row(id).stripe);
   for (uint64_t id = 0; table.spec.is_imported_row(id); ++id) stripes.insert(placement.locate_row(id).stripe);
-  if (table.spec.state != TableState::kImported || !table.spec.extents.empty()) return stripes;
+  if (table.spec.count_imported_rows() != table.spec.options.row_count) return stripes;
   for (StripeId stripe = 0; stripe < placement.get_stripe_count(); ++stripe) stripes.insert(stripe);
   return stripes;
 }
@@ -170,6 +170,7 @@ bool check_histories(SimulatedCluster& cluster) {
 
 bool check_all_rows(SimulatedCluster& cluster, ClientNode& client) {
   for (RecordedTable& table : cluster.tables) {
+    if (table.may_migrate) adopt_migration(cluster.get_catalog(), table.spec);
     if (!table.may_be_dropped) read_used_rows(cluster, client, table);
   }
   return check_histories(cluster);

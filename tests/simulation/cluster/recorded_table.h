@@ -32,6 +32,7 @@ struct RecordedTable {
 
   TableSpec spec;
   bool may_be_dropped = false;
+  bool may_migrate = false;  // Then calls follow the table, and `spec` may be an earlier entry.
   std::map<int64_t, RecordedRow> rows;
 };
 

@@ -34,6 +34,9 @@ bool StateWorkload::create_tables(ClientNode& client) {
 }
 
 CallId StateWorkload::start_call(ClientNode& client, Duration timeout, StatusCallback on_complete) {
+  if (may_migrate_ && random_.draw_boolean(0.05)) {
+    for (TableSpec* table : {&parent_, &state_}) adopt_migration(cluster_.get_catalog(), *table);
+  }
   Row& row = rows_[random_.draw_index(rows_.size())];
   return random_.draw_boolean(0.5) ? start_put(client, row, timeout, std::move(on_complete))
                                    : start_read(client, row, timeout, std::move(on_complete));
@@ -41,9 +44,15 @@ CallId StateWorkload::start_call(ClientNode& client, Duration timeout, StatusCal
 
 CallId StateWorkload::start_read(ClientNode& client, Row& row, Duration timeout, StatusCallback on_complete) {
   auto read = std::make_shared<Read>(row.newest_version, 0, std::vector<float>(state_.options.dimension));
-  return client.get_core().get_rows(
-      state_, {&row.id, 1}, std::as_writable_bytes(std::span(read->elements)), {&read->version, 1},
-      client.get_process()->get_runtime().get_time() + timeout,
+  const Duration deadline = client.get_process()->get_runtime().get_time() + timeout;
+  const auto attempt = [&client, &row, read, deadline](std::span<const TableSpec> tables,
+                                                       StatusCallback on_result) {
+    return client.get_core().get_rows(tables[0], {&row.id, 1},
+                                      std::as_writable_bytes(std::span(read->elements)), {&read->version, 1},
+                                      deadline, std::move(on_result));
+  };
+  return client.start_attempts(
+      {state_}, may_migrate_, deadline, attempt,
       [&row, read, on_complete = std::move(on_complete)](const Status& status) mutable {
         if (status.ok()) {
           row.newest_version = std::max<Version>(row.newest_version, read->version);
@@ -60,10 +69,14 @@ CallId StateWorkload::start_put(ClientNode& client, Row& row, Duration timeout, 
   for (size_t index = 0; index < state_.options.dimension; ++index)
     elements->push_back(keeps_element(write, index) ? kKeptElement : static_cast<float>(number));
   auto version = std::make_shared<uint64_t>(0);
-  return client.get_core().update_rows(
-      parent_, make_state_replacement(OptimizerKind::kAdam, state_.id, write.kept_parts), {&row.id, 1},
-      std::as_bytes(std::span(*elements)), {version.get(), 1},
-      client.get_process()->get_runtime().get_time() + timeout,
+  const Duration deadline = client.get_process()->get_runtime().get_time() + timeout;
+  const auto attempt = [=, &client, &row](std::span<const TableSpec> tables, StatusCallback on_result) {
+    return client.get_core().update_rows(
+        tables[0], make_state_replacement(OptimizerKind::kAdam, tables[1].id, write.kept_parts), {&row.id, 1},
+        std::as_bytes(std::span(*elements)), {version.get(), 1}, deadline, std::move(on_result));
+  };
+  return client.start_attempts(
+      {parent_, state_}, may_migrate_, deadline, attempt,
       [this, &row, number, elements, version,
        on_complete = std::move(on_complete)](const Status& status) mutable {
         if (status.code == ErrorCode::kInvalidArgument || status.code == ErrorCode::kNotFound ||

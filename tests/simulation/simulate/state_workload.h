@@ -7,11 +7,15 @@ namespace batchstore::simulation {
 
 class StateWorkload {
  public:
-  explicit StateWorkload(SimulatedCluster& cluster) : cluster_(cluster) {}
+  StateWorkload(SimulatedCluster& cluster, bool may_migrate) : cluster_(cluster), may_migrate_(may_migrate) {}
 
   // Requires a cluster without faults. Returns false after a violation.
   bool create_tables(ClientNode& client);
-  bool owns_table(TableId id) const { return id == parent_.id || id == state_.id; }
+  bool owns_table(const TableSpec& table) const {
+    return table.get_origin_id() == parent_.get_origin_id() ||
+           table.get_origin_id() == state_.get_origin_id();
+  }
+  const TableSpec& get_table() const { return parent_; }
   // Starts a read or a put of one row.
   CallId start_call(ClientNode& client, Duration timeout, StatusCallback on_complete);
   // Requires a cluster without faults and calls. Reads each row, and checks all reads so far.
@@ -42,6 +46,7 @@ class StateWorkload {
   bool is_valid_element(const Row& row, const Read& read, size_t index) const;
 
   SimulatedCluster& cluster_;
+  const bool may_migrate_;
   Random& random_ = cluster_.world.events.get_random();
   TableSpec parent_;
   TableSpec state_;

@@ -86,8 +86,13 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
   if (random_.draw_boolean(0.4)) {
     workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .manages_snapshots = true});
   }
+  has_migrations_ = (has_added_group || cluster.config.count_pools() > 1) && random_.draw_boolean(0.7);
+  if (has_migrations_) {
+    workers_.push_back(
+        {.client = &cluster.clients[random_.draw_index(2)], .max_think_time = 1s, .migrates_tables = true});
+  }
   if (!uses_optimizer_state) return;
-  state_.emplace(cluster);
+  state_.emplace(cluster, has_migrations_);
   for (ClientNode& client : cluster.clients | std::views::take(3)) {
     workers_.push_back({.client = &client, .max_think_time = max_think_time, .uses_optimizer_state = true});
   }
@@ -97,6 +102,7 @@ void Workload::add_target(const TableSpec& spec) {
   spdlog::info("table {} is {}, with {} rows of dimension {}", spec.id, spec.name, spec.options.row_count,
                spec.options.dimension);
   Target& target = targets_.emplace_back(Target{&cluster_.add_table(spec)});
+  target.table->may_migrate = has_migrations_;
   const LayoutParameters& parameters = cluster_.layouts[spec.pool]->get_parameters();
   const Placement placement(spec, parameters);
   const auto draw_row = [&] { return static_cast<int64_t>(random_.draw_index(spec.options.row_count)); };
@@ -127,7 +133,7 @@ void Workload::schedule_call(Worker& worker) {
   worker.client->get_process()->get_runtime().schedule_after(think_time, [this, &worker] {
     const Duration timeout = random_.draw_log_duration(options_.min_timeout, options_.max_timeout);
     Target& target = targets_[random_.draw_index(targets_.size())];
-    const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
+    if (worker.migrates_tables) return start_migration(worker, target);
     if (worker.manages_tables) return start_table_change(worker, timeout);
     if (worker.uses_optimizer_state) {
       worker.call = state_->start_call(*worker.client, timeout,
@@ -145,7 +151,8 @@ void Workload::schedule_call(Worker& worker) {
                                    [this, &worker](const Status&) { schedule_call(worker); });
     }
     const bool is_write = random_.draw_boolean(worker.write_probability);
-    if (!snapshots_.allows_call(*target.table, is_write) || (is_dropped && random_.draw_boolean(0.9)))
+    if (!snapshots_.allows_call(*target.table, is_write) ||
+        (is_dropped(*target.table) && random_.draw_boolean(0.9)))
       return schedule_call(worker);
     worker.tables = {target.table};
     is_write ? start_write(worker, target, timeout) : start_read(worker, target, timeout);
@@ -191,7 +198,7 @@ std::vector<std::vector<int64_t>> Workload::draw_lookups(const Worker& worker, c
 
 void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   std::vector<std::vector<int64_t>> lookups = draw_lookups(worker, target);
-  bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
+  bool has_dropped_table = is_dropped(*target.table);
   // Some lookups also read other tables of the pool, or the same table again.
   std::vector<const Target*> other_targets;
   while (random_.draw_boolean(0.3)) {
@@ -202,11 +209,11 @@ void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
       continue;
     other_targets.push_back(&other);
     worker.tables.push_back(other.table);
-    is_dropped |= std::ranges::count(dropped_tables_, other.table->spec.id) != 0;
+    has_dropped_table |= is_dropped(*other.table);
   }
-  const auto on_complete = [this, &worker, is_dropped,
+  const auto on_complete = [this, &worker, has_dropped_table,
                             open_count = std::make_shared<size_t>(lookups.size())](const Status& status) {
-    if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
+    if (status.ok() && has_dropped_table) cluster_.monitor.report_violation("a dropped table was read");
     const bool is_permitted = status.code == ErrorCode::kNotFound
                                   ? std::ranges::any_of(worker.tables, &RecordedTable::may_be_dropped)
                                   : !options_.must_reads_succeed;

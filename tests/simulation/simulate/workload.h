@@ -1,5 +1,5 @@
 // Closed-loop workers that read and write hot rows and hot stripes, one that creates, imports and drops
-// tables, one that uses snapshots, and some that use an optimizer state.
+// tables, one that uses snapshots, one that migrates tables, and some that use an optimizer state.
 #pragma once
 
 #include "simulation/simulate/snapshot_workload.h"
@@ -48,6 +48,7 @@ class Workload {
     bool reads_in_bulk = false;
     bool manages_snapshots = false;
     bool uses_optimizer_state = false;
+    bool migrates_tables = false;
     std::vector<const RecordedTable*> tables;  // Of the read or write in progress.
   };
   struct Target {
@@ -66,6 +67,10 @@ class Workload {
   void start_write(Worker& worker, Target& target, Duration timeout);
   void adopt_added_rows();
   void start_table_change(Worker& worker, Duration timeout);
+  void start_migration(Worker& worker, const Target& target);
+  bool is_dropped(const RecordedTable& table) const {
+    return std::ranges::count(dropped_tables_, table.spec.get_origin_id()) != 0;
+  }
   void start_new_table(ClientNode& client, bool is_imported, Duration timeout, StatusCallback on_complete);
   void start_import(ClientNode& client, const std::string& name, const TableOptions& options,
                     const std::string& pool_name, TableCallback on_complete);
@@ -84,7 +89,8 @@ class Workload {
                                 });
                               }};
   std::optional<StateWorkload> state_;
-  std::vector<TableId> dropped_tables_;
+  std::vector<uint64_t> dropped_tables_;  // By origin id.
+  bool has_migrations_ = false;
   uint32_t table_name_count_ = 0;
 };
 

@@ -55,7 +55,9 @@ void Workload::start_import(ClientNode& client, const std::string& name, const T
 }
 
 void Workload::add_target_once(const TableSpec& spec) {
-  const auto is_same_table = [&](const RecordedTable& table) { return table.spec.id == spec.id; };
+  const auto is_same_table = [&](const RecordedTable& table) {
+    return table.spec.get_origin_id() == spec.get_origin_id();
+  };
   if (std::ranges::none_of(cluster_.tables, is_same_table)) add_target(spec);
 }
 
@@ -65,7 +67,9 @@ void Workload::adopt_added_rows() {
   for (const TableSpec& stored : cluster_.get_catalog().tables) {
     for (Target& target : targets_) {
       TableSpec& spec = target.table->spec;
-      if (spec.id != stored.id || spec.options.row_count == stored.options.row_count) continue;
+      if (spec.get_origin_id() != stored.get_origin_id() ||
+          spec.options.row_count >= stored.options.row_count)
+        continue;
       const auto draw_row = [&] {
         return static_cast<int64_t>(
             random_.draw_integer(spec.options.row_count, stored.options.row_count - 1));
@@ -75,6 +79,30 @@ void Workload::adopt_added_rows() {
       spec = stored;
     }
   }
+}
+
+// A migration that is still running at the end of a phase is cancelled.
+void Workload::start_migration(Worker& worker, const Target& target) {
+  // Until then, every call on a table that has moved begins at its earlier entry.
+  if (random_.draw_boolean(0.5)) {
+    adopt_added_rows();
+    for (Target& other : targets_) adopt_migration(cluster_.get_catalog(), other.table->spec);
+  }
+  const TableSpec& spec = state_ && random_.draw_boolean(0.5) ? state_->get_table() : target.table->spec;
+  const std::string pool_name = cluster_.config.get_pool(cluster_.draw_active_pool()).pool_name;
+  const Duration cancel_time =
+      cluster_.world.events.get_time() +
+      (random_.draw_boolean(0.15) ? random_.draw_duration({}, std::chrono::seconds(1)) : kRecoveryTimeout);
+  spdlog::info("migrating table {} to pool {}", spec.id, pool_name);
+  worker.call = worker.client->get_core().migrate_table(
+      spec, pool_name,
+      [this, cancel_time](uint64_t, uint64_t) {
+        return is_running_ && cluster_.world.events.get_time() < cancel_time;
+      },
+      [this, &worker](const Status& status) {
+        spdlog::info("the migration has ended: {}", status.ok() ? "the table is in place" : status.message);
+        schedule_call(worker);
+      });
 }
 
 void Workload::start_table_change(Worker& worker, Duration timeout) {
@@ -95,21 +123,23 @@ void Workload::start_table_change(Worker& worker, Duration timeout) {
   // The first table is never dropped.
   const size_t index = random_.draw_index(targets_.size());
   RecordedTable& table = *targets_[index].table;
-  if (index == 0 || std::ranges::count(dropped_tables_, table.spec.id) != 0) return schedule_call(worker);
+  if (index == 0 || is_dropped(table)) return schedule_call(worker);
   spdlog::info("dropping table {}", table.spec.id);
   table.may_be_dropped = true;
-  worker.client->start_command(DropTable{table.spec}, timeout,
-                               [this, &worker, id = table.spec.id](const Result<Catalog>& catalog) {
-                                 if (catalog.ok()) dropped_tables_.push_back(id);
-                                 schedule_call(worker);
-                               });
+  worker.client->start_command(
+      DropTable{table.spec}, timeout,
+      [this, &worker, id = table.spec.get_origin_id()](const Result<Catalog>& catalog) {
+        if (catalog.ok()) dropped_tables_.push_back(id);
+        schedule_call(worker);
+      });
 }
 
 void Workload::reconcile_catalog() {
   const std::vector<TableSpec> stored = cluster_.get_catalog().tables;
+  if (has_migrations_) adopt_added_rows();
   for (const RecordedTable& table : cluster_.tables) {
-    const bool is_stored = std::ranges::count(stored, table.spec.id, &TableSpec::id) != 0;
-    if (is_stored ? std::ranges::count(dropped_tables_, table.spec.id) != 0 : !table.may_be_dropped) {
+    const bool is_stored = find_current_entry(stored, table.spec.get_origin_id()) != nullptr;
+    if (is_stored ? is_dropped(table) : !table.may_be_dropped) {
       cluster_.monitor.report_violation(
           fmt::format("the catalog lost the creation or the drop of table {}", table.spec.id));
     }
@@ -117,8 +147,8 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
-    if (state_ && state_->owns_table(spec.id)) continue;
-    if (is_published(spec.state) && !spec.is_snapshot()) add_target_once(spec);
+    if (state_ && state_->owns_table(spec)) continue;
+    if (is_published(spec.state) && !spec.is_snapshot() && !spec.has_moved()) add_target_once(spec);
   }
 }
 
