@@ -98,7 +98,7 @@ class Table:
 
     @property
     def info(self) -> TableInfo:
-        """As of the last resize, refresh_info, or call with an id beyond the row count or after a migration."""
+        """As of the last resize or refresh_info, or a call that found the table grown or migrated."""
         self._save_info()
         return self._info
 
