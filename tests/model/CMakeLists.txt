@@ -115,6 +115,11 @@ add_model_instance(gateway watermarks MACROS WATERMARKS=1 RECONNECTS=2
 add_model_instance(gateway change_log MACROS CACHE=1 MESSAGES=3 RULES ASK_LEADER DISCARD_AT_GAP CONTINUE_PER_CACHE)
 add_model_instance(gateway hedges MACROS HEDGES=1 RULES HEDGE_READABLE HEDGE_PINS)
 
+add_model_instance(planners planners_and_outage MACROS OUTAGE=1 VERSION_LIMIT=1
+  RULES LOG_BEFORE_REPLY SHARED_TAIL READ_TO_TAIL READABLE_BEFORE_STABLE DISCARD_OUTDATED)
+add_model_instance(planners planners_and_cache MACROS CACHE=1 INHERITED_VERSION=1 RULES CLOSED_IN_LOG STAMP_WITH_DRAFT)
+add_model_instance(planners planners_and_rounds MACROS ROUNDS=1 VERSION_LIMIT=1 RULES ONE_CALENDAR)
+
 add_model_instance(histories cold_copy MACROS DISCARDED_IDS
   RULES BEGIN_BRANCH REFUSE_FENCE IGNORE_DIVERGED UNKNOWN_DIVERGES REFUSE_OLD_STORE)
 add_model_instance(cold_copies log_stamps
@@ -140,5 +145,6 @@ add_model_instance(replication rejoin_before_takeover LARGE
 add_model_instance(confirmation three_terms_and_three_witnesses LARGE MACROS TERMS=3 VIEW_CHANGES=1)
 add_model_instance(confirmation three_terms_and_replaced_witness LARGE MACROS TERMS=3 REPLACED_WITNESS)
 add_model_instance(gateway gateway_with_all_parts LARGE MACROS WATERMARKS=1 CACHE=1 HEDGES=1)
+add_model_instance(planners planners_and_two_writes LARGE MACROS OUTAGE=1)
 add_model_instance(snapshots restore_and_repair LARGE MACROS RESTORE REPAIRS=1 SKIP_LIMIT=1)
 add_model_instance(snapshots restore_and_rebuilds LARGE MACROS RESTORE EVICTIONS=2 WRITES=3)
