@@ -1,2 +1,4 @@
 add_executable(plan_rate_benchmark main.cpp)
 target_link_libraries(plan_rate_benchmark PRIVATE batchstore_bench)
+add_executable(mock_servers mock_servers.cpp)
+target_link_libraries(mock_servers PRIVATE batchstore_bench)

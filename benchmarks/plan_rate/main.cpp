@@ -1,17 +1,18 @@
 // Gives a running cluster's gateways and leaders the plan requests of many workers, in an open loop, and
-// reads no symbol. The lookups use the first table. benchmarks/plan_cost.py reports the nodes' CPU time.
+// reads no symbol. The lookups use the first table. plan_cost.py and leader_capacity.py run it.
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "bench/histogram.h"
 #include "bench/random.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
-#include "io/tcp_network.h"
+#include "endpoint.h"
 #include "placement/placement.h"
 #include "protocol/catalog_messages.h"
 #include "protocol/plan_messages.h"
@@ -19,7 +20,7 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kPreparedLookupCount = 16384;
+constexpr size_t kPreparedIdCount = size_t{1} << 21U;
 constexpr Duration kWarmupDuration = std::chrono::seconds(1);
 
 struct Options {
@@ -33,6 +34,7 @@ struct Options {
   uint64_t cached_row_count = 0;
   uint64_t seed = 1;
   uint32_t seconds = 5;
+  bool has_distinct_ids = false;
 };
 
 // After the warm-up.
@@ -45,22 +47,12 @@ struct Totals {
 
 using Lookup = std::vector<PlanRequest>;  // By group.
 
-template <typename T>
-T get_value_or_exit(absl::StatusOr<T> result) {
-  if (result.ok()) return *std::move(result);
-  fmt::print(stderr, "{}\n", result.status().ToString());
-  std::quick_exit(1);
-}
-
 // An event loop and its connections. The loss of one ends the process.
 class Endpoint : protected NetworkHandler {
  protected:
   explicit Endpoint(const ClusterConfig& config)
       : loop_(get_value_or_exit(EventLoop::create())),
-        network_(create_tcp_network(
-            *loop_,
-            get_value_or_exit(NetworkIdentity::load_client(config.cluster_id, config.client_secret_file)),
-            {.encryption = get_value_or_exit(parse_encryption(config.encryption))})) {}
+        network_(create_network(*loop_, config, Role::kReader)) {}
 
   EventLoop& get_loop() { return *loop_; }
   Network& get_network() { return *network_; }
@@ -103,17 +95,19 @@ class TableFinder : private Endpoint {
 std::vector<Lookup> prepare_lookups(const Options& options, const ClusterConfig& config) {
   const TableSpec table = get_value_or_exit(TableFinder(config).find_first_table());
   const std::shared_ptr<const Layout> layout = get_value_or_exit(make_cluster_layout(config));
+  if (options.has_distinct_ids && table.options.row_count < options.batch_size)
+    get_value_or_exit<int>(absl::InvalidArgumentError("--batch exceeds the table's row count"));
   const Placement placement(table, layout->get_parameters());
   const ZipfDistribution distribution(table.options.row_count, options.zipf_exponent);
   const RowPermutation rows(table.options.row_count, options.seed);
   RandomSource random(options.seed);
-  std::vector<Lookup> lookups(kPreparedLookupCount,
+  std::vector<Lookup> lookups(kPreparedIdCount / options.batch_size,
                               Lookup(config.group_count, {.tables = {{table.id}}, .allows_copies = true}));
   for (Lookup& lookup : lookups) {
-    std::set<uint64_t> ids;
-    for (uint32_t index = 0; index < options.batch_size; ++index)
-      ids.insert(rows.get_id(distribution.draw_rank(random)));
-    for (const uint64_t id : ids) {
+    absl::flat_hash_set<uint64_t> ids;
+    for (size_t count = 0; (options.has_distinct_ids ? ids.size() : count) < options.batch_size; ++count) {
+      const uint64_t id = rows.get_id(distribution.draw_rank(random));
+      if (!ids.insert(id).second) continue;
       const RowLocation row = placement.locate_row(id);
       PlanRequest& request = lookup[row.group];
       (rows.get_rank(id) < options.cached_row_count ? request.cached_items : request.items)
@@ -130,13 +124,14 @@ class PlanLoad : private Endpoint {
   PlanLoad(const Options& options, const ClusterConfig& config, std::span<const Lookup> lookups,
            Totals& totals)
       : Endpoint(config), options_(options), lookups_(lookups), totals_(totals) {
-    const uint64_t first_gateway = get_loop().generate_random() % config.gateways.size();
+    const std::vector<NodeConfig>& nodes = config.gateways.empty() ? config.coordinators : config.gateways;
+    const uint64_t first_node = get_loop().generate_random() % nodes.size();
     std::shared_ptr<Cache> cache;
     for (uint32_t index = 0; index * options.thread_count < options.worker_count; ++index) {
       if (index % options.workers_per_host == 0)
         cache = std::make_shared<Cache>(config.group_count, CacheState{get_loop().generate_random()});
-      const NodeConfig& gateway = config.gateways[(first_gateway + index) % config.gateways.size()];
-      connections_.push_back(get_network().connect(gateway.address, *this));
+      connections_.push_back(
+          get_network().connect(nodes[(first_node + index) % nodes.size()].address, *this));
       workers_[connections_.back()].cache = cache;
     }
   }
@@ -163,13 +158,13 @@ class PlanLoad : private Endpoint {
     if (now >= measurement_time_ + std::chrono::seconds(options_.seconds)) return get_loop().stop();
     const Duration interval(static_cast<int64_t>(1e9 * options_.thread_count / options_.lookup_rate));
     for (size_t count = 0; next_time_ <= now && count < workers_.size(); next_time_ += interval, ++count)
-      send_lookup(connections_[get_loop().generate_random() % connections_.size()], now);
+      send_lookup(connections_[get_loop().generate_random() % connections_.size()], next_time_);
     timer_->set_deadline(next_time_);
   }
 
-  void send_lookup(ConnectionId connection, Duration now) {
+  void send_lookup(ConnectionId connection, Duration due_time) {
     Worker& worker = workers_[connection];
-    worker.send_times.push_back(now);
+    worker.send_times.push_back(due_time);
     batch_.first_request_id = worker.send_times.size();
     const Lookup& lookup = lookups_[get_loop().generate_random() % lookups_.size()];
     for (batch_.group = 0; batch_.group < lookup.size(); ++batch_.group) {
@@ -182,7 +177,7 @@ class PlanLoad : private Endpoint {
       batch_.requests = {encode_plan_request(request_, encoded_request_)};
       send_message(get_network(), connection, batch_);
     }
-    if (now >= measurement_time_) totals_.sent_count += lookup.size();
+    if (due_time >= measurement_time_) totals_.sent_count += lookup.size();
   }
 
   void on_frame(ConnectionId connection, Role /*peer_role*/, Bytes frame) override {
@@ -219,7 +214,7 @@ class PlanLoad : private Endpoint {
 
 int run_benchmark(int argc, char** argv) {
   Options options;
-  CLI::App app("Sends the plan requests of many workers to a cluster's gateways");
+  CLI::App app("Sends the plan requests of many workers to a cluster's gateways, or to its only coordinator");
   app.option_defaults()->always_capture_default();
   app.add_option("--cluster", options.cluster_file)->required();
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
@@ -227,6 +222,7 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--workers-per-host", options.workers_per_host)->check(CLI::PositiveNumber);
   app.add_option("--batch", options.batch_size, "Ids per lookup")
       ->check(CLI::Range(size_t{1}, kMaxPlanItems));
+  app.add_flag("--distinct", options.has_distinct_ids, "Repeated ids do not count towards --batch");
   app.add_option("--rate", options.lookup_rate, "Lookups per second")->check(CLI::Range(1.0, 1e8));
   app.add_option("--zipf", options.zipf_exponent)->check(CLI::NonNegativeNumber);
   app.add_option("--cached-rows", options.cached_row_count, "This many of the hottest rows are cache hits");
@@ -235,7 +231,8 @@ int run_benchmark(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   const ClusterConfig config = get_value_or_exit(load_cluster_config(options.cluster_file));
-  if (config.gateways.empty()) return app.exit(CLI::ValidationError("--cluster", "it has no gateway"));
+  if (config.gateways.empty() && config.coordinators.size() != 1)
+    return app.exit(CLI::ValidationError("--cluster", "it has no gateway, and more than one coordinator"));
   const std::vector<Lookup> lookups = prepare_lookups(options, config);
   Totals totals;
   std::vector<std::jthread> threads(options.thread_count);
