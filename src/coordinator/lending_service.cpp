@@ -63,7 +63,7 @@ void LendingService::record_requests(std::span<PlanJob* const> jobs) {
   for (const PlanJob* job : jobs) {
     // The admitted requests would hide a deficit, and retries would multiply it.
     if (job->is_background || job->refusal_count != 0) continue;
-    request_count_ += job->requests.size();
+    request_count_ += job->count_requests();
     hot_request_count_ += job->hot_rows.size() - std::ranges::count(job->hot_rows, nullptr);
   }
   start_exchanges();

@@ -8,20 +8,34 @@
 namespace batchstore {
 namespace {
 
-// In a round with many jobs or a large one, an outdated least price would send every request through the
-// search of all its sets.
+// Like kRequestsPerMinPrice, for a round with many jobs.
 constexpr uint64_t kJobsPerMinPrice = 8;
-constexpr uint32_t kRequestsPerMinPrice = 512;
 // A new copy is ready later than its source is free. If the earlier one always won, each version of an often
 // written row would fill its sources' rounds first, and their backlog would grow.
 constexpr uint32_t kWrittenRowCopyBiasQuanta = 3;
+
+// Returns the highest offset taken, or else one above `offset_limit` that the job would need.
+uint32_t take_drafted_rounds(Calendar& calendar, PlanJob& job, uint32_t offset_limit) {
+  uint32_t last_offset = 0;
+  for (Position position = 0; position < job.drafted_counts.size(); ++position) {
+    for (uint32_t count = job.drafted_counts[position]; count != 0;) {
+      const uint32_t offset = calendar.get_wait(position, Lane::kBulk);
+      last_offset = std::max(last_offset, offset + count - 1);
+      if (last_offset > offset_limit) return last_offset;
+      const uint32_t taken_count = calendar.take_next_bulk_rounds(position, count);
+      job.drafted_runs.push_back({position, offset, taken_count});
+      count -= taken_count;
+    }
+  }
+  return last_offset;
+}
 
 }  // namespace
 
 BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout, uint32_t quantum_rounds, uint64_t seed)
     : layout_(std::move(layout)),
       selector_(layout_),
-      prices_(layout_->get_parameters().position_count),
+      prices_(layout_->get_parameters().position_count, quantum_rounds),
       admission_(layout_->get_parameters().position_count, quantum_rounds),
       bulk_admission_(quantum_rounds),
       small_utilization_(layout_->get_parameters().position_count, kHalfLifeQuanta * quantum_rounds),
@@ -52,7 +66,8 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
 
 void BudgetedPlanner::price_small_lane(const Calendar& calendar, uint32_t deadline) {
   const double utilization = small_utilization_.get_utilization() + bulk_utilization_.get_utilization();
-  prices_.reprice_positions(calendar, Lane::kSmall, down_, deadline, utilization < kMinBusyUtilization);
+  prices_.reprice_positions(calendar.get_waits(Lane::kSmall), Lane::kSmall, down_, deadline,
+                            utilization < kMinBusyUtilization);
 }
 
 void BudgetedPlanner::plan_small_jobs(Calendar& calendar) {
@@ -147,11 +162,10 @@ void BudgetedPlanner::plan_bulk_job(Calendar& calendar, PlanJob& job) {
     job.retry_after_rounds = bulk_admission_.record_refusal(job, 0);
     return;
   }
-  prices_.reprice_positions(calendar, Lane::kBulk, down_, job.queue_capacity - 1, /*is_idle=*/false);
   const uint32_t offset_limit = bulk_admission_.get_offset_limit(job);
-  if (const uint32_t offset = try_grant_job(calendar, job, offset_limit); offset <= offset_limit) {
+  if (const uint32_t offset = try_grant_bulk_job(calendar, job, offset_limit); offset <= offset_limit) {
     bulk_admission_.record_admission(job);
-    bulk_utilization_.add_requests(calendar.get_round(), job.requests.size());
+    bulk_utilization_.add_requests(calendar.get_round(), job.count_requests());
     job.wait_rounds = bulk_admission_.estimate_wait(offset);
   } else {
     job.retry_after_rounds = bulk_admission_.record_refusal(job, offset);
@@ -163,12 +177,21 @@ void BudgetedPlanner::plan_bulk_job(Calendar& calendar, PlanJob& job) {
              std::min(job.queue_capacity - 1, calendar.count_rounds(kMaxLookupQuanta)));
 }
 
+uint32_t BudgetedPlanner::try_grant_bulk_job(Calendar& calendar, PlanJob& job, uint32_t offset_limit) {
+  const uint32_t drafted_offset = take_drafted_rounds(calendar, job, offset_limit);
+  if (drafted_offset > offset_limit) release_grants(calendar, job);
+  if (drafted_offset > offset_limit || job.requests.empty()) return drafted_offset;
+  prices_.reprice_positions(calendar.get_waits(Lane::kBulk), Lane::kBulk, down_, job.queue_capacity - 1,
+                            /*is_idle=*/false);
+  return std::max(drafted_offset, try_grant_job(calendar, job, offset_limit));
+}
+
 uint32_t BudgetedPlanner::try_grant_job(Calendar& calendar, PlanJob& job, uint32_t wait_limit) {
   if (++job_count_ % kJobsPerMinPrice == 0) prices_.refresh_min_price();
   const PositionSet excluded = job.excluded - down_;
   for (const Position position : excluded) prices_.exclude_position(position);
   const uint32_t last_wait = grant_cheapest_sets(calendar, job, wait_limit);
-  for (const Position position : excluded) prices_.update_price(calendar, position);
+  for (const Position position : excluded) prices_.update_price(position);
   if (last_wait > wait_limit) release_grants(calendar, job);
   return last_wait;
 }
@@ -220,17 +243,17 @@ void BudgetedPlanner::take_set(Calendar& calendar, std::span<const Position> set
                                std::vector<Grant>& grants) {
   for (const Position position : set) {
     grants.push_back({position, calendar.take_next_round(position, prices_.get_lane())});
-    prices_.update_price(calendar, position);
+    prices_.update_price(position);
   }
 }
 
 void BudgetedPlanner::take_copy_round(Calendar& calendar, const CopyRead& read) {
   copies_.take_round(calendar, prices_.get_lane(), read);
-  update_location_price(calendar, read.location);
+  update_location_price(read.location);
 }
 
-void BudgetedPlanner::update_location_price(const Calendar& calendar, CopyLocation location) {
-  if (is_member_location(location)) prices_.update_price(calendar, static_cast<Position>(location));
+void BudgetedPlanner::update_location_price(CopyLocation location) {
+  if (is_member_location(location)) prices_.update_price(static_cast<Position>(location));
 }
 
 void BudgetedPlanner::list_delayed_rows(const Calendar& calendar, const PlanJob& job) {
@@ -269,11 +292,16 @@ void BudgetedPlanner::plan_loads(Calendar& calendar, Lane delayed_lane, uint32_t
 void BudgetedPlanner::release_grants(Calendar& calendar, PlanJob& job) {
   for (const Grant grant : job.grants) {
     calendar.release_round(grant.position, grant.round_offset, job.lane);
-    prices_.update_price(calendar, grant.position);
+    prices_.update_price(grant.position);
   }
   for (const CopyRead& read : job.copy_reads) {
     copies_.release_round(calendar, job.lane, read);
-    update_location_price(calendar, read.location);
+    update_location_price(read.location);
+  }
+  // A bulk job's prices are not used again.
+  for (const GrantRun& run : job.drafted_runs) {
+    for (uint32_t index = 0; index < run.count; ++index)
+      calendar.release_round(run.position, run.round_offset + index, Lane::kBulk);
   }
   job.clear_result();
 }

@@ -26,6 +26,7 @@ class BudgetedPlanner {
   void plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs);
 
   CopyPlanner& get_copy_planner() { return copies_; }
+  double get_bulk_utilization() const { return bulk_utilization_.get_utilization(); }
   std::span<const PlannedLoad> get_loads() const { return loads_; }
 
  private:
@@ -49,6 +50,8 @@ class BudgetedPlanner {
   // Returns the longest wait granted. With `plans_loads`, later jobs can read the copies of earlier ones.
   uint32_t plan_by_price(Calendar& calendar, bool plans_loads);
   void plan_bulk_job(Calendar& calendar, PlanJob& job);
+  // Like try_grant_job, for the drafted requests and then the others.
+  uint32_t try_grant_bulk_job(Calendar& calendar, PlanJob& job, uint32_t offset_limit);
   BulkAdmission::GroupLoad measure_load(const Calendar& calendar) const;
   void price_small_lane(const Calendar& calendar, uint32_t deadline);
 
@@ -62,7 +65,7 @@ class BudgetedPlanner {
   Source select_hot_source(const Calendar& calendar, const HotRow& row, const PlanJob& job);
   void take_set(Calendar& calendar, std::span<const Position> set, std::vector<Grant>& grants);
   void take_copy_round(Calendar& calendar, const CopyRead& read);
-  void update_location_price(const Calendar& calendar, CopyLocation location);
+  void update_location_price(CopyLocation location);
   // Adds to delayed_rows_ the job's hot rows whose reads are coded or wait.
   void list_delayed_rows(const Calendar& calendar, const PlanJob& job);
   // Plans a new copy for those of delayed_rows_ that deserve one, from reads that wait up to `wait_limit`.

@@ -45,7 +45,7 @@ double BulkAdmission::get_horizon(const PlanJob& job) const {
 
 double BulkAdmission::get_lookup_cost(const PlanJob& job) const {
   const double plan_count = job.progress.has_grants ? 1 : std::max(job.progress.plan_count, 1U);
-  return plan_count * static_cast<double>(job.requests.size()) / load_.position_count;
+  return plan_count * static_cast<double>(job.count_requests()) / load_.position_count;
 }
 
 double BulkAdmission::get_queue_length(const PlanJob& job) const {
@@ -75,15 +75,16 @@ bool BulkAdmission::must_wait(const PlanJob& job) const {
 
 uint32_t BulkAdmission::get_offset_limit(const PlanJob& job) const {
   // A request takes at most one round of each position, so any job fits an empty queue.
-  const auto request_count = static_cast<uint32_t>(job.requests.size());
+  const auto request_count = static_cast<uint32_t>(job.count_requests());
   const uint32_t limit = std::min(Calendar::kMaxWaitQuanta * quantum_rounds_ + request_count,
                                   std::max(job.queue_capacity, request_count));
   return std::min(limit, get_last_useful_wait(job, quantum_rounds_));
 }
 
 void BulkAdmission::record_admission(const PlanJob& job) {
-  if (job.is_background && background_credit_ >= 0)
-    background_credit_ -= static_cast<double>(job.grants.size());
+  if (!job.is_background || background_credit_ < 0) return;
+  background_credit_ -= static_cast<double>(job.grants.size());
+  for (const GrantRun& run : job.drafted_runs) background_credit_ -= run.count;
 }
 
 uint32_t BulkAdmission::record_refusal(const PlanJob& job, uint32_t last_offset) {

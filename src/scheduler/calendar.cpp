@@ -51,10 +51,6 @@ void Calendar::release_round(Position position, uint32_t offset, Lane lane) {
                                                 : std::min(small_waits_[position], backlog);
 }
 
-void Calendar::mark_rounds(Position position, RoundRange range) {
-  get_word(position, range.first) |= UINT64_MAX >> (64 - range.count) << range.first % 64;
-}
-
 RoundRange Calendar::take_first_rounds(Position position, RoundRange window, uint64_t max_count, Lane lane) {
   const Round first = find_free_round(position, window.first);
   const uint64_t end = std::min<uint64_t>(window.get_end(), round_ + max_offset_ + 1);

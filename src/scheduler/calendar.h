@@ -49,6 +49,17 @@ class Calendar {
     record_grant(round);
     return offset;
   }
+  // Takes the first free round of `position` and some that follow it directly, at most `max_count` in all.
+  // Returns their count.
+  uint32_t take_next_bulk_rounds(Position position, uint32_t max_count) {
+    const Round round = round_ + backlogs_[position];
+    const uint32_t count =
+        std::min<uint32_t>(std::countr_one(~get_word(position, round) >> round % 64), max_count);
+    mark_rounds(position, {round, count});
+    extend_backlog(position, round + count, Lane::kBulk);
+    record_grant(round + count - 1);
+    return count;
+  }
   // A read may use `round`, which take_first_rounds has returned.
   void record_grant(Round round) { grant_end_ = std::max<Round>(grant_end_, round + 1); }
   // No read has been granted this round or a later one, at any position.
@@ -88,7 +99,9 @@ class Calendar {
     backlogs_[position] = backlog;
   }
   // `range` must be within one word.
-  void mark_rounds(Position position, RoundRange range);
+  void mark_rounds(Position position, RoundRange range) {
+    get_word(position, range.first) |= UINT64_MAX >> (64 - range.count) << range.first % 64;
+  }
 
   uint32_t position_count_;
   uint32_t quantum_rounds_;

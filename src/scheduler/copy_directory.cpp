@@ -22,7 +22,7 @@ void CopyDirectory::count_requests(Round round, std::span<PlanJob* const> jobs, 
     for (const RowKey& key : job->rows) sketch_.add_request(RequestSketch::hash_row(key));
     // A count stands for the rate that the group can serve, so a backlog and its retries cause no more
     // copies.
-    member_request_count_ += std::ssize(job->rows);
+    member_request_count_ += std::ssize(job->rows) + job->drafted_request_count;
     if (std::cmp_greater(member_request_count_, uint64_t{get_half_life()} * position_count_)) decay_counts(1);
   }
   for (PlanJob* job : jobs) {

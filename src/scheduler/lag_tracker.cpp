@@ -27,15 +27,24 @@ constexpr double kSharedLagDecay = 15.0 / 16;  // Per heartbeat interval.
 
 }  // namespace
 
+inline void LagTracker::add_grants(Position position, Round first_round, uint32_t count) {
+  std::vector<Grants>& unreceived = records_[position].unreceived_grants;
+  if (!unreceived.empty() && first_round - unreceived.back().round < quantum_rounds_) {
+    unreceived.back().count += count;
+  } else if (unreceived.size() < kMaxUnreceivedQuanta) {
+    unreceived.push_back({first_round, count});
+  }
+}
+
 void LagTracker::record_grants(Round round, std::span<const Grant> grants) {
-  for (const Grant grant : grants) {
-    std::vector<Grants>& unreceived = records_[grant.position].unreceived_grants;
-    const Round granted = round + grant.round_offset;
-    if (!unreceived.empty() && granted - unreceived.back().round < quantum_rounds_) {
-      ++unreceived.back().count;
-    } else if (unreceived.size() < kMaxUnreceivedQuanta) {
-      unreceived.push_back({granted, 1});
-    }
+  for (const Grant grant : grants) add_grants(grant.position, round + grant.round_offset, 1);
+}
+
+void LagTracker::record_runs(Round round, std::span<const GrantRun> runs) {
+  for (const GrantRun& run : runs) {
+    for (uint32_t index = 0; index < run.count; index += quantum_rounds_)
+      add_grants(run.position, round + run.round_offset + index,
+                 std::min(run.count - index, quantum_rounds_));
   }
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/bit_set.h"
-#include "protocol/read_messages.h"
+#include "scheduler/plan_job.h"
 
 namespace batchstore {
 
@@ -27,8 +27,9 @@ class LagTracker {
   explicit LagTracker(uint32_t position_count, uint32_t quantum_rounds = 1)
       : quantum_rounds_(quantum_rounds), records_(position_count) {}
 
-  // The offsets of `grants` count from `round`.
+  // The offsets count from `round`.
   void record_grants(Round round, std::span<const Grant> grants);
+  void record_runs(Round round, std::span<const GrantRun> runs);
   LagEstimate record_report(Position position, Round round, const LagReport& report);
   // Call once per heartbeat interval. `backlogs` are by position.
   void observe_group(const PositionSet& readable, std::span<const uint32_t> backlogs);
@@ -50,6 +51,8 @@ class LagTracker {
     uint32_t lag = 0;  // Includes the shared lag.
     double withheld_share = 0;
   };
+
+  void add_grants(Position position, Round first_round, uint32_t count);
 
   uint32_t quantum_rounds_;
   std::vector<Record> records_;

@@ -24,6 +24,13 @@ struct CopyRead {
   uint32_t wait = 0;          // In rounds. It is below round_offset if the read overtakes others.
 };
 
+// Consecutive rounds of one position.
+struct GrantRun {
+  Position position = 0;
+  uint32_t round_offset = 0;
+  uint32_t count = 0;
+};
+
 // One PlanRequest and its result. The vectors are cleared and refilled, so callers can reuse them.
 struct PlanJob {
   std::vector<SymbolRequest> requests;  // Patterns and positions must be valid for the layout.
@@ -39,6 +46,10 @@ struct PlanJob {
   std::vector<RowKey> rows;
   std::vector<HotRow*> hot_rows;  // Null for a cold row.
   std::vector<CopyLocation> excluded_locations;
+  // The further requests of a bulk job whose sets SetDrafter has chosen, and their grants by position. The
+  // latter are empty without such requests or without a read budget.
+  uint32_t drafted_request_count = 0;
+  std::vector<uint32_t> drafted_counts;
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;
@@ -46,12 +57,15 @@ struct PlanJob {
   std::vector<uint16_t> set_sizes;  // Per request; 0 if it is in copy_reads or not decodable.
   std::vector<Grant> grants;        // The recovery sets, concatenated. Offsets count from `round`.
   std::vector<CopyRead> copy_reads;
+  std::vector<GrantRun> drafted_runs;  // The rounds for drafted_counts, by position and round.
 
+  size_t count_requests() const { return requests.size() + drafted_request_count; }
   void clear_result() {
     retry_after_rounds = wait_rounds = 0;
     set_sizes.clear();
     grants.clear();
     copy_reads.clear();
+    drafted_runs.clear();
   }
 };
 

@@ -1,5 +1,7 @@
 #include "scheduler/price_table.h"
 
+#include <bit>
+
 #include "scheduler/admission_control.h"
 #include "scheduler/set_selector.h"
 
@@ -19,7 +21,8 @@ constexpr uint32_t kBulkStepQuanta = 4;
 
 }  // namespace
 
-PriceTable::PriceTable(uint32_t position_count) : prices_(position_count), penalties_(position_count) {
+PriceTable::PriceTable(uint32_t position_count, uint32_t quantum_rounds)
+    : quantum_rounds_(quantum_rounds), prices_(position_count), penalties_(position_count) {
   busy_curve_[0] = idle_curve_[0] = 1;
   for (uint32_t step = 0; step < kLastStep; ++step) {
     busy_curve_[step + 1] = busy_curve_[step] * kGrowthPerStep;
@@ -33,13 +36,14 @@ void PriceTable::set_slow_positions(const PositionSet& slow) {
   for (const Position position : slow) penalties_[position] = kSlowPenaltySteps;
 }
 
-void PriceTable::reprice_positions(const Calendar& calendar, Lane lane, const PositionSet& down,
+void PriceTable::reprice_positions(std::span<const uint32_t> waits, Lane lane, const PositionSet& down,
                                    uint32_t deadline, bool is_idle) {
+  waits_ = waits;
   lane_ = lane;
   deadline_ = deadline;
-  step_rounds_ = calendar.count_rounds(lane == Lane::kSmall ? 1 : kBulkStepQuanta);
+  step_rounds_ = quantum_rounds_ * (lane == Lane::kSmall ? 1 : kBulkStepQuanta);
   curve_ = is_idle && lane == Lane::kSmall ? &PriceTable::idle_curve_ : &PriceTable::busy_curve_;
-  for (Position position = 0; position < prices_.size(); ++position) update_price(calendar, position);
+  for (Position position = 0; position < prices_.size(); ++position) update_price(position);
   for (const Position position : down) exclude_position(position);
   refresh_min_price();
 }

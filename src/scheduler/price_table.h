@@ -7,30 +7,33 @@
 #include <vector>
 
 #include "common/bit_set.h"
-#include "scheduler/calendar.h"
+#include "protocol/round_range.h"
 
 namespace batchstore {
+
+// In a large job, an outdated least price would send every request through the search of all its sets.
+inline constexpr uint32_t kRequestsPerMinPrice = 512;
 
 class PriceTable {
  public:
   static constexpr uint32_t kNoDeadline = UINT32_MAX;
 
-  explicit PriceTable(uint32_t position_count);
+  PriceTable(uint32_t position_count, uint32_t quantum_rounds);
 
   // From the next reprice_positions, these positions are priced as if their wait were longer.
   void set_slow_positions(const PositionSet& slow);
 
-  // Positions whose wait in `lane` is above `deadline` become a last resort. `is_idle` is ignored in the bulk
-  // lane.
-  void reprice_positions(const Calendar& calendar, Lane lane, const PositionSet& down, uint32_t deadline,
-                         bool is_idle);
+  // `waits` are by position, and update_price reads them again. Positions whose wait is above `deadline`
+  // become a last resort. `is_idle` is ignored in the bulk lane.
+  void reprice_positions(std::span<const uint32_t> waits, Lane lane, const PositionSet& down,
+                         uint32_t deadline, bool is_idle);
   Lane get_lane() const { return lane_; }
 
   float get_price(uint32_t wait) const {
     return wait > deadline_ ? kLastResortPrice : (this->*curve_)[std::min(wait / step_rounds_, kLastStep)];
   }
-  void update_price(const Calendar& calendar, Position position) {
-    prices_[position] = get_price(calendar.get_wait(position, lane_) + penalties_[position] * step_rounds_);
+  void update_price(Position position) {
+    prices_[position] = get_price(waits_[position] + penalties_[position] * step_rounds_);
   }
   void exclude_position(Position position);
 
@@ -49,7 +52,9 @@ class PriceTable {
   PriceCurve idle_curve_{};
   PriceCurve PriceTable::*curve_ = &PriceTable::idle_curve_;
   Lane lane_ = Lane::kSmall;
+  uint32_t quantum_rounds_;
   uint32_t step_rounds_ = 1;
+  std::span<const uint32_t> waits_;
   std::vector<float> prices_;
   std::vector<uint8_t> penalties_;  // In steps.
   float min_price_ = 0;

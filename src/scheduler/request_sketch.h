@@ -17,17 +17,16 @@ class RequestSketch {
     return mix_bits(row.stripe * kMaxSlots + row.slot + (uint64_t{row.table} << 48U));
   }
 
-  void add_request(uint64_t hash) {
+  // Returns the row's new count, or 0 if the row was absent.
+  uint32_t add_request(uint64_t hash) {
     Bucket& bucket = buckets_[hash % kBucketCount];
     Entry* least = bucket.data();
     for (Entry& entry : bucket) {
-      if (entry.fingerprint == get_fingerprint(hash)) {
-        ++entry.count;
-        return;
-      }
+      if (entry.fingerprint == get_fingerprint(hash)) return ++entry.count;
       least = entry.count < least->count ? &entry : least;
     }
     *least = least->count > 1 ? Entry{least->fingerprint, least->count - 1} : Entry{get_fingerprint(hash), 1};
+    return 0;
   }
 
   uint32_t get_count(uint64_t hash) const {

@@ -58,6 +58,7 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
   if (lag == 0) return;
   for (PlanJob* job : jobs) {
     for (Grant& grant : job->grants) grant.round_offset += lag;
+    for (GrantRun& run : job->drafted_runs) run.round_offset += lag;
     job->wait_rounds += lag;
   }
 }

@@ -41,7 +41,8 @@ class RoundScheduler {
   // The spare with the calendar's position `spare` replaces the server at `position`, which becomes a spare.
   void replace_member(Position position, Position spare);
 
-  // The next three require a read budget.
+  // The next four require a read budget.
+  double get_bulk_utilization() const { return std::get<BudgetedPlanner>(planner_).get_bulk_utilization(); }
   CopyPlanner& get_copy_planner() { return std::get<BudgetedPlanner>(planner_).get_copy_planner(); }
   // Those of the last plan_round.
   std::span<const PlannedLoad> get_planned_loads() const {

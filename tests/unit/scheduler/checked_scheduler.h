@@ -6,9 +6,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "scheduler/round_scheduler.h"
+#include "scheduler/set_drafter.h"
 
 namespace batchstore {
 
@@ -65,6 +67,36 @@ class CheckedScheduler {
     for (PlanJob& job : jobs) pointers.push_back(&job);
     scheduler_.plan_round(round, pointers);
     for (const PlanJob& job : jobs) check_job(round, job);
+  }
+
+  std::vector<uint32_t> list_backlogs(Round round) const {
+    std::vector<uint32_t> backlogs(get_parameters().position_count);
+    for (Position position = 0; position < backlogs.size(); ++position)
+      backlogs[position] = scheduler_.get_backlog(position, round);
+    return backlogs;
+  }
+
+  // Plans a bulk job through a draft from `backlogs`, and leaves the result as plan_round does.
+  void plan_with_draft(Round round, PlanJob& job, std::span<const uint32_t> backlogs,
+                       std::vector<uint32_t> kept_requests = {}) {
+    SetDrafter drafter(layout_, options_.has_budget ? std::optional(options_.quantum_rounds) : std::nullopt);
+    drafter.set_down_positions(down_, {});
+    drafter.set_backlogs(backlogs);
+    SetDraft draft{.kept_requests = std::move(kept_requests)};
+    PlanJob rest = job;
+    rest.lane = Lane::kBulk;
+    drafter.draft_sets(rest, draft);
+    scheduler_.plan_round(round, std::array{&rest});
+    PlanReply plan{.set_sizes = rest.set_sizes, .grants = rest.grants};
+    if (is_admitted(rest)) DraftMerger().merge_draft(draft, rest, plan);
+    job.retry_after_rounds = rest.retry_after_rounds;
+    job.wait_rounds = rest.wait_rounds;
+    job.set_sizes = plan.set_sizes;
+    job.grants = plan.grants;
+    check_job(round, job);
+    for (const Grant grant : job.grants) {
+      EXPECT_TRUE(!options_.has_budget || round + grant.round_offset < scheduler_.get_grant_end());
+    }
   }
 
   std::vector<Round> claim_idle_rounds(Position position, Round round, uint32_t count) {
