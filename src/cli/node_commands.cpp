@@ -23,6 +23,7 @@
 #include "etcd/etcd_maintenance.h"
 #include "etcd/etcd_store.h"
 #include "gateway/gateway.h"
+#include "io/job_thread.h"
 #include "io/tcp_network.h"
 #include "metrics/metrics_endpoint.h"
 #include "server/server.h"
@@ -34,11 +35,14 @@
 namespace batchstore {
 namespace {
 
+constexpr uint32_t kDefaultPlannerThreadCount = 2;
+
 struct NodeOptions {
   std::string cluster_file;
   std::string name;
   std::string log_level = "info";
   std::optional<uint32_t> io_thread_count;
+  std::optional<uint32_t> planner_thread_count;
   std::filesystem::path state_directory;
 };
 
@@ -194,10 +198,18 @@ absl::Status run_coordinator(const NodeOptions& options) {
                               create_etcd_store(*process.loop, config.etcd, get_etcd_key_prefix(config)));
   BATCHSTORE_ASSIGN_OR_RETURN(const auto log_stamps, open_log_stamps(options, process));
   const EtcdMonitor etcd_monitor(*process.loop, config.etcd);
+  std::vector<std::unique_ptr<JobThread>> threads(
+      options.planner_thread_count.value_or(std::min(count_usable_cores() - 1, kDefaultPlannerThreadCount)));
+  std::vector<JobRunner*> planner_threads;
+  for (std::unique_ptr<JobThread>& thread : threads) {
+    BATCHSTORE_ASSIGN_OR_RETURN(thread, JobThread::start("planner", *process.loop));
+    planner_threads.push_back(thread.get());
+  }
   BATCHSTORE_ASSIGN_OR_RETURN(
       const auto coordinator,
       Coordinator::start({config, process.layout, process.node.index, *process.loop, *process.network,
-                          *metadata, log_stamps->get_table(), [&] { return etcd_monitor.get_health(); }}));
+                          *metadata, log_stamps->get_table(), [&] { return etcd_monitor.get_health(); },
+                          planner_threads}));
   BATCHSTORE_RETURN_IF_ERROR(process.run_loop([&] {
     return make_coordinator_metrics(config, *process.node.config, process.layout->get_parameters(),
                                     coordinator->get_status());
@@ -248,9 +260,14 @@ void add_node_command(CLI::App& app, NodeRole role, const char* description,
     command
         ->add_option(
             "--io-threads", options->io_thread_count,
-            "Threads for socket work, beside the planner's; default: up to 4, by the host's free cores")
+            "Threads for socket work, beside the leader's; default: up to 4, by the host's free cores")
         ->check(CLI::Range(0, 64))
         ->envname("BATCHSTORE_IO_THREADS");
+    command
+        ->add_option("--planner-threads", options->planner_thread_count,
+                     "Threads that plan large lookups; default: 2, but fewer than the usable cores")
+        ->check(CLI::Range(0, 8))
+        ->envname("BATCHSTORE_PLANNER_THREADS");
     command
         ->add_option("--state-dir", options->state_directory,
                      "Directory for the record that exposes old copies of the servers' data; default: state/ "

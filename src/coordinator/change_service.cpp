@@ -9,11 +9,10 @@ constexpr size_t kChangeSlotCount = 65536;
 
 }  // namespace
 
-ChangeService::ChangeService(const CommitLog& commits)
-    : commits_(commits), planned_reads_(kChangeSlotCount) {}
+ChangeService::ChangeService(const PlanState& state) : state_(state), planned_reads_(kChangeSlotCount) {}
 
 bool ChangeService::is_continued(const PlanRequest& request) const {
-  const CommitLog::Predecessor& predecessor = commits_.get_predecessor();
+  const PredecessorLog& predecessor = state_.predecessor;
   return request.change_log_id != 0 && request.change_log_id == predecessor.change_log_id &&
          request.cache_read_index >= predecessor.stable_index;
 }

@@ -4,13 +4,13 @@
 #include <array>
 #include <optional>
 
-#include "coordinator/commit_log.h"
+#include "coordinator/plan_state.h"
 
 namespace batchstore {
 
 class ChangeService {
  public:
-  explicit ChangeService(const CommitLog& commits);
+  explicit ChangeService(const PlanState& state);
 
   // Replaces `changed_items` with the cached items of `request` that may have changed since its cursor, and
   // appends those that its client must read to request.items. The others are current as of this call.
@@ -25,8 +25,8 @@ class ChangeService {
   void list_changed_items(const PlanRequest& request, uint64_t cursor,
                           std::vector<ChangedItem>& changed_items);
 
-  const CommitLog& commits_;
-  const ChangeLog& log_ = commits_.get_changes();
+  const PlanState& state_;
+  const ChangeLog& log_ = state_.changes;
   uint64_t last_indexed_cursor_ = 0;
   std::vector<RowKey> new_changes_;
   std::vector<uint64_t> hashes_;  // By cached item. Kept only for its capacity.

@@ -1,6 +1,8 @@
 #include "coordinator/commit_log.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "common/check.h"
 
@@ -13,48 +15,57 @@ void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables)
   for (const Position position : view.get_active_positions()) {
     if (view.members[position].reachable_epoch == view.epoch) activated.insert(position);
   }
-  for (const Entry& entry : std::exchange(blocked_entries_, {})) {
-    const auto is_rolled_back_by = [&commit = entry.commit](const RestoreCut& cut) {
-      return cut.rolls_back_version(commit.row.table, commit.version);
-    };
-    if (tables.find_table(entry.commit.row.table) == nullptr ||
-        std::ranges::any_of(view.restore_cuts, is_rolled_back_by))
-      continue;
+  const auto is_void = [&](const CommitEntry& commit) {
+    return tables.find_table(commit.row.table) == nullptr ||
+           std::ranges::any_of(view.restore_cuts, [&](const RestoreCut& cut) {
+             return cut.rolls_back_version(commit.row.table, commit.version);
+           });
+  };
+  for (Entry& entry : std::exchange(blocked_entries_, {})) {
+    if (std::ranges::any_of(entry.batch->commits, is_void)) {
+      auto batch = std::make_shared<CommitBatch>();
+      std::ranges::remove_copy_if(entry.batch->commits, std::back_inserter(batch->commits), is_void);
+      if (batch->commits.empty()) continue;
+      entry.batch = std::move(batch);
+    }
     if (entry.holders.intersects(activated)) {
       BATCHSTORE_PROBE("leader.blocked_commit_announced");
-      append_commit(entry.commit, entry.holders, entry.synced_holders - activated);
+      append_commits(entry.batch->commits, entry.holders, entry.synced_holders - activated);
     } else if (entry.holders.intersects(unreachable_)) {
       blocked_entries_.push_back(entry);
     }
   }
 }
 
-CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& holders,
-                                     const PositionSet& synced_holders) {
-  commit.index = ++commit_index_;
-  BATCHSTORE_CHECK(static_cast<uint32_t>(commit_index_) != 0);
-  entries_.push_back({.commit = commit, .holders = holders, .synced_holders = synced_holders});
-  auto& pins = pins_[{commit.row.table, commit.row.stripe}];
-  auto* pin = std::ranges::find(pins, commit.row.slot, &RowPin::slot);
-  if (pin == pins.end()) pin = &pins.emplace_back(RowPin{commit.row.slot});
-  pin->version = std::max(pin->version, commit.version);
-  pin->index = commit_index_;
-  append_change(commit.row);
-  if (observer_) observer_(commit);
+CommitIndex CommitLog::append_commits(std::span<const CommitEntry> commits, const PositionSet& holders,
+                                      const PositionSet& synced_holders) {
+  BATCHSTORE_CHECK(!commits.empty() && commits.size() <= UINT32_MAX - static_cast<uint32_t>(commit_index_));
+  CommitBatch batch{{commits.begin(), commits.end()}};
+  for (CommitEntry& commit : batch.commits) commit.index = ++commit_index_;
+  const std::shared_ptr<const PlanLog::Entry>& logged = plan_log_.append_entry(std::move(batch));
+  const size_t bit = first_bit_ + entries_.size();
+  if (bit / 64 == holder_blocks_.size()) holder_blocks_.emplace_back();
+  HolderBlock& block = holder_blocks_.back();
+  holders.visit_members([&](Position holder) { block[holder] |= uint64_t{1} << bit % 64; });
+  entries_.push_back({{logged, &std::get<CommitBatch>(*logged)}, commit_index_, holders, synced_holders});
+  unstable_count_ += commits.size();
   return commit_index_;
 }
 
 void CommitLog::advance_stable_index(CommitIndex index) {
-  stable_index_ = std::max(stable_index_, index);
-  for (; !entries_.empty() && entries_.front().commit.index <= index; entries_.pop_front()) {
+  for (; !entries_.empty() && entries_.front().last_index <= index; entries_.pop_front()) {
     const Entry& entry = entries_.front();
     if (entry.holders.intersects(unreachable_)) blocked_entries_.push_back(entry);
-    const auto stripe = pins_.find(PinKey(entry.commit.row.table, entry.commit.row.stripe));
-    auto& pins = stripe->second;
-    const auto* pin = std::ranges::find(pins, entry.commit.index, &RowPin::index);
-    if (pin != pins.end()) pins.erase(pin);
-    if (pins.empty()) pins_.erase(stripe);
+    unstable_count_ -= entry.batch->commits.size();
+    first_bit_ = (first_bit_ + 1) % 64;
+    if (first_bit_ == 0) holder_blocks_.pop_front();
   }
+  // A holder that returns before the rest of a batch is stable still gets all of it.
+  if (!entries_.empty())
+    index = std::min<CommitIndex>(index, entries_.front().batch->commits.front().index - 1);
+  if (index <= stable_index_) return;
+  stable_index_ = index;
+  plan_log_.append_entry(StableIndex{index});
 }
 
 uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
@@ -63,7 +74,7 @@ uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
   const auto count_entry = [&](const Entry& entry) {
     uint32_t count = 0;
     for (const Position holder : (entry.holders & positions) - entry.synced_holders) {
-      count += durable_indexes[holder] < entry.commit.index ? 1 : 0;
+      count += durable_indexes[holder] < entry.last_index ? 1 : 0;
     }
     max_count = std::max(max_count, count);
   };
@@ -76,27 +87,22 @@ bool CommitLog::has_holder_of_each_commit(const PositionSet& positions,
                                           std::span<const CommitIndex> durable_indexes) const {
   return std::ranges::all_of(entries_, [&](const Entry& entry) {
     for (const Position holder : entry.holders& positions) {
-      if (entry.synced_holders.contains(holder) || durable_indexes[holder] >= entry.commit.index) return true;
+      if (entry.synced_holders.contains(holder) || durable_indexes[holder] >= entry.last_index) return true;
     }
     return entry.synced_holders.empty();
   });
 }
 
 void CommitLog::list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const {
-  auto entry = std::partition_point(entries_.begin(), entries_.end(),
-                                    [&](const Entry& other) { return other.commit.index <= index; });
-  for (; entry != entries_.end(); ++entry) {
-    if (entry->holders.contains(position)) commits.push_back(entry->commit);
-  }
-}
-
-void CommitLog::list_pins(std::span<const PlanTable> tables, std::span<const PlanItem> items,
-                          std::vector<Pin>& pins) const {
-  if (pins_.empty()) return;
-  for (uint32_t item = 0; item < items.size(); ++item) {
-    const auto stripe = pins_.find(PinKey(tables[items[item].table_index].id, items[item].stripe));
-    if (stripe == pins_.end()) continue;
-    for (const RowPin& pin : stripe->second) pins.push_back({item, pin.slot, pin.version});
+  const auto first = std::ranges::upper_bound(entries_, index, {}, &Entry::last_index);
+  const size_t start_bit = first_bit_ + (first - entries_.begin());
+  uint64_t mask = UINT64_MAX << start_bit % 64;
+  for (size_t block = start_bit / 64; block < holder_blocks_.size(); ++block, mask = UINT64_MAX) {
+    for (uint64_t bits = holder_blocks_[block][position] & mask; bits != 0; bits &= bits - 1) {
+      for (const CommitEntry& commit :
+           entries_[block * 64 + std::countr_zero(bits) - first_bit_].batch->commits)
+        commits.push_back(commit);
+    }
   }
 }
 

@@ -24,7 +24,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
                      environment.network,
                      environment.metadata,
                      environment.log_stamps,
-                     std::move(environment.get_etcd_health)},
+                     std::move(environment.get_etcd_health),
+                     std::move(environment.planner_threads),
+                     environment.min_draft_bytes},
         cleanup_timer_(environment_.runtime.create_timer([this] { finish_term(); })) {}
 
   absl::Status open() {

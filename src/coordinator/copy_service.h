@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/lending_service.h"
+#include "coordinator/plan_task.h"
 #include "coordinator/server_links.h"
 
 namespace batchstore {
@@ -11,9 +12,9 @@ namespace batchstore {
 class CopyService {
  public:
   CopyService(const CoordinatorEnvironment& environment, const ServerLinks& links, const GroupState& group,
-              RoundScheduler& scheduler, CoordinatorStatus& status);
+              const PlanState& state, RoundScheduler& scheduler, CoordinatorStatus& status);
 
-  // Call after each view is installed, before any round is granted.
+  // Call after `state` has applied a view, before any round is granted.
   void observe_view();
   // Call once per heartbeat interval.
   void observe_servers(Round round, Round round_trip_rounds);
@@ -23,7 +24,7 @@ class CopyService {
   bool handle_leader_frame(Bytes frame);
 
   // The steps of one round, in this order. The scheduler plans between the second and the third.
-  void add_rows(const PlanRequest& request, PlanJob& job) const;
+  void add_rows(PlanTask& task) const;
   void count_requests(Round round, std::span<PlanJob* const> jobs);
   void send_loads(std::span<PlanJob* const> jobs);
   void list_grants(const PlanJob& job, std::vector<CopyGrant>& grants) const;
@@ -37,12 +38,13 @@ class CopyService {
 
   const CoordinatorEnvironment& environment_;
   const ServerLinks& links_;
-  const GroupState& group_;
+  const PlanState& state_;
+  const Duration start_time_;  // Of the term.
   RoundScheduler& scheduler_;
   CopyPlanner& planner_ = scheduler_.get_copy_planner();
   CopyDirectory& directory_ = planner_.get_directory();
   CoordinatorStatus& status_;
-  LendingService lending_{environment_, group_, scheduler_, status_};
+  LendingService lending_;
   LinkPool foreign_links_;                                   // To the servers of other groups.
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
   std::vector<ServerId> servers_;  // By position in the scheduler's calendar: the members, then the spares.

@@ -1,6 +1,7 @@
 #include "coordinator/group_state.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace batchstore {
 
@@ -13,8 +14,8 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
       tables(layout, config.own_pool),
       sessions(first_view.members.size()),
       quorum(config, first_view, layout->get_parameters().distance),
-      commits(config.limits.remembered_changes, first_view.leader_id),
-      settled_epoch(first_view.term) {}
+      settled_epoch(first_view.term),
+      layout_(layout) {}
 
 PositionSet GroupState::install_view(const GroupView& next, const Catalog& catalog,
                                      std::span<const ConnectionId> connections, Duration now) {
@@ -38,7 +39,7 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   paused_tables = list_paused_tables(catalog, view, tables.get_pool());
   switching_tables.clear();
   restore_epoch = find_restore_epoch(view);
-  if (restore_epoch == view.epoch) commits.discard_changes();
+  log_view();
   if (has_new_cut(view)) {
     settled_epoch = view.epoch;
     unsettled_epochs.clear();
@@ -58,7 +59,32 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   commits.start_epoch(view, tables);
   if (commits.get_commit_index() != make_stamp(view.epoch, 0)) inherited_index = commits.get_commit_index();
   recovery.abandon_lost_deltas(view, tables);
+  log_closed_rows(/*invalidates_rows=*/false);
   return new_sessions;
+}
+
+void GroupState::log_view() {
+  if (!logged_tables_ || logged_tables_->get_catalog().generation != tables.get_catalog().generation) {
+    auto copy = std::make_shared<TableDirectory>(layout_, tables.get_pool());
+    copy->set_catalog(tables.get_catalog());
+    logged_tables_ = std::move(copy);
+  }
+  plan_log.append_entry(InstalledView{std::make_shared<GroupView>(view), logged_tables_,
+                                      /*discards_changes=*/restore_epoch == view.epoch});
+}
+
+void GroupState::log_closed_rows(bool invalidates_rows) {
+  if (!std::exchange(has_logged_closed_rows_, recovery.has_closed_rows()) && !has_logged_closed_rows_) return;
+  ClosedRows closed{.classes = recovery.get_uncovered_classes(), .invalidates_rows = invalidates_rows};
+  for (const auto& [row, roll_forward] : recovery.get_roll_forwards()) closed.rows.push_back(row);
+  plan_log.append_entry(std::move(closed));
+}
+
+void GroupState::set_readable_positions(const PositionSet& next_readable, const PositionSet& next_slow) {
+  if (readable == next_readable && slow == next_slow) return;
+  readable = next_readable;
+  slow = next_slow;
+  plan_log.append_entry(std::make_unique<const ReadablePositions>(readable, slow));
 }
 
 void GroupState::begin_view_write(const GroupView& proposed) {
@@ -93,12 +119,10 @@ void GroupState::apply_heartbeat_reply(Position position, const HeartbeatReply& 
 PositionSet GroupState::advance_recovery(Duration now) {
   const size_t uncovered_count = recovery.get_uncovered_classes().size();
   for (const CommitEntry& commit : recovery.apply_reports(view, tables)) {
-    inherited_index = commits.append_commit(commit, tables.get_holders(commit.row));
+    inherited_index = commits.append_commits({&commit, 1}, tables.get_holders(commit.row));
   }
   const bool has_covered_rows = recovery.get_uncovered_classes().size() != uncovered_count;
-  if (has_covered_rows) {
-    for (const auto& [row, roll_forward] : recovery.get_roll_forwards()) commits.append_change(row);
-  }
+  if (has_covered_rows) log_closed_rows(/*invalidates_rows=*/true);
   const PositionSet previously_joined = joined;
   for (const Position position : active - joined) {
     if (recovery.get_disk_check(position) == DiskCheck::kPassed) joined.insert(position);
@@ -111,8 +135,9 @@ PositionSet GroupState::advance_recovery(Duration now) {
   // If all servers have restarted, the cluster may have been restored to a state that is older than the
   // caches.
   if (recovery.get_uncovered_classes().empty() && recovery.has_unrestarted_member()) {
-    commits.set_predecessor({previous_leader_id, std::max<CommitIndex>(recovery.get_reported_index(),
-                                                                       make_stamp(restore_epoch, 0))});
+    plan_log.append_entry(
+        PredecessorLog{previous_leader_id,
+                       std::max<CommitIndex>(recovery.get_reported_index(), make_stamp(restore_epoch, 0))});
   }
   return joined;
 }
@@ -156,18 +181,20 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
   const bool has_quorum =
       ((holders & (active | unreachable)) - unit.synced_holders).size() <= skip_limit;  // I1.
+  const CommitDecision decision = has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;
+  if (has_quorum) commits.append_commits(unit.entries, holders, unit.synced_holders);
+  if (!unit.is_roll_forward) return decision;
   for (const CommitEntry& entry : unit.entries) {
     if (has_quorum) {
-      commits.append_commit(entry, holders, unit.synced_holders);
-      if (!unit.is_roll_forward) continue;
       recovery.finish_roll_forward(entry.row);
+      plan_log.append_entry(OpenedRow{entry.row});
       inherited_index = commits.get_commit_index();
-    } else if (unit.is_roll_forward) {
+    } else {
       BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
       recovery.add_synced_holders(entry.row, unit.synced_holders);
     }
   }
-  return has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;
+  return decision;
 }
 
 void GroupState::advance_watermarks(Duration now) {

@@ -46,6 +46,7 @@ struct GroupState {
                            std::span<const ConnectionId> connections, Duration now);
   // Until install_view, commits and confirmations must also satisfy `proposed`.
   void begin_view_write(const GroupView& proposed);
+  void set_readable_positions(const PositionSet& next_readable, const PositionSet& next_slow);
   void end_session(Position position);
   void apply_fence_reply(Position position, FenceReply reply);
   void apply_heartbeat_reply(Position position, const HeartbeatReply& reply);
@@ -84,7 +85,8 @@ struct GroupState {
   std::vector<MemberSession> sessions;  // By position.
   TermQuorum quorum;
   RowRecovery recovery{classes};
-  CommitLog commits;
+  PlanLog plan_log;
+  CommitLog commits{plan_log};
   absl::flat_hash_set<TableId> paused_tables;     // Their commits wait for a snapshot or a restore.
   absl::flat_hash_set<TableId> switching_tables;  // The view being written makes their restores final.
   Epoch restore_epoch = 0;                        // In which a table was last switched to a snapshot.
@@ -105,6 +107,14 @@ struct GroupState {
   Epoch settled_epoch = 0;
   Epoch seal_epoch = 0;  // The last one with a new table of which members may lack symbols.
   std::deque<std::pair<Epoch, Duration>> unsettled_epochs;  // With their start times.
+
+ private:
+  void log_view();
+  void log_closed_rows(bool invalidates_rows);
+
+  std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const TableDirectory> logged_tables_;  // An immutable copy of `tables`.
+  bool has_logged_closed_rows_ = false;
 };
 
 }  // namespace batchstore

@@ -27,10 +27,6 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
   context.environment.log_stamps.set_leader_id(first_view.view.leader_id);
   group_.previous_leader_id = first_view.previous_leader_id;
-  if (CopyService* copies = plans_.get_copy_service()) {
-    group_.commits.set_commit_observer(
-        [copies](const CommitEntry& commit) { copies->record_commit(commit); });
-  }
   install_view(first_view);
   send_heartbeats(group_.active | group_.unreachable);
   slice_timer_->set_deadline(slice_time_);
@@ -178,13 +174,8 @@ LeaderHealth Leader::compute_health() const {
 
 void Leader::update_readable_positions() {
   group_.responsive = monitor_.find_responsive_members();
-  group_.readable = monitor_.find_readable_members();
-  group_.slow = monitor_.find_slow_members();
-  PositionSet down;
-  for (Position position = 0; position < group_.sessions.size(); ++position) {
-    if (!group_.readable.contains(position)) down.insert(position);
-  }
-  plans_.get_scheduler().set_down_positions(down, group_.slow);
+  group_.set_readable_positions(monitor_.find_readable_members(), monitor_.find_slow_members());
+  plans_.read_log();
 }
 
 bool Leader::needs_new_epoch() const {
@@ -251,7 +242,7 @@ void Leader::install_view(const ViewProposal& proposal) {
   ++context_.status.view_changes;
   const PositionSet new_sessions =
       group_.install_view(view, proposal.catalog, connections, context_.get_time());
-  if (CopyService* copies = plans_.get_copy_service()) copies->observe_view();
+  plans_.read_log();  // The calendar follows the view before any round is granted.
   positions_.clear();
   for (const Position position : group_.active | group_.unreachable)
     positions_[view.members[position].server] = position;

@@ -1,7 +1,6 @@
 #include "coordinator/plan_dispatcher.h"
 
 #include "common/check.h"
-#include "coordinator/snapshot_policy.h"
 
 namespace batchstore {
 namespace {
@@ -15,17 +14,25 @@ constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 constexpr Duration kGatewayProbeInterval = std::chrono::microseconds(700);
 // A gateway that sends nothing for this long has no more requests, as opposed to a delayed packet.
 constexpr int kTicksUntilIdle = 3;
+// If this many drafts of a request are outdated, the leader's thread plans it, so that it cannot starve.
+constexpr uint32_t kMaxDraftCount = 2;
+
+bool can_plan_unconfirmed(const PlanTask& task) {
+  return task.needs_planning() && !task.request.is_background;
+}
 
 }  // namespace
 
-PlanDispatcher::PlanDispatcher(const CoordinatorContext& context, const GroupState& group,
-                               TermConfirmer& confirmer, PlanService& plans)
+PlanDispatcher::PlanDispatcher(const CoordinatorContext& context, GroupState& group, TermConfirmer& confirmer,
+                               PlanService& plans)
     : context_(context),
       group_(group),
       confirmer_(confirmer),
       plans_(plans),
+      planners_(context, group.plan_log, plans,
+                [this](std::unique_ptr<PlanTask> task) { handle_draft(std::move(task)); }),
       round_duration_(context.environment.config.get_round_duration()),
-      round_timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
+      round_timer_(context.environment.runtime.create_timer([this] { plan_waiting_tasks(); })) {}
 
 const std::shared_ptr<PlanDispatcher::Session>& PlanDispatcher::open_session(ConnectionId connection) {
   std::shared_ptr<Session>& session = sessions_[connection];
@@ -36,19 +43,27 @@ const std::shared_ptr<PlanDispatcher::Session>& PlanDispatcher::open_session(Con
   return session;
 }
 
-std::unique_ptr<PlanDispatcher::Request> PlanDispatcher::allocate_request() {
-  if (free_requests_.empty()) return std::make_unique<Request>();
-  std::unique_ptr<Request> request = std::move(free_requests_.back());
-  free_requests_.pop_back();
-  return request;
+PlanDispatcher::Session* PlanDispatcher::find_session(const PlanTask& task) const {
+  const auto entry = sessions_.find(task.connection);
+  return entry == sessions_.end() ? nullptr : entry->second.get();
 }
 
-void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
-  const size_t item_capacity = request->task.request.items.capacity() +
-                               request->task.request.cached_items.capacity() +
-                               request->task.request.tables.capacity();
-  if (free_requests_.size() * std::max(item_capacity, kMaxSmallLookupRows) < kMaxWaitingItems)
-    free_requests_.push_back(std::move(request));
+std::unique_ptr<PlanTask> PlanDispatcher::allocate_task() {
+  if (free_tasks_.empty()) return std::make_unique<PlanTask>();
+  std::unique_ptr<PlanTask> task = std::move(free_tasks_.back());
+  free_tasks_.pop_back();
+  task->is_prepared = false;
+  task->body.clear();
+  task->draft_count = 0;
+  return task;
+}
+
+void PlanDispatcher::release_task(std::unique_ptr<PlanTask> task) {
+  const PlanRequest& request = task->request;
+  const size_t item_capacity = request.items.capacity() + request.cached_items.capacity() +
+                               request.tables.capacity() + task->body.capacity() / sizeof(PlanItem);
+  if (free_tasks_.size() * std::max(item_capacity, kMaxSmallLookupRows) < kMaxWaitingItems)
+    free_tasks_.push_back(std::move(task));
 }
 
 bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
@@ -72,20 +87,23 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   UnconfirmedBatch batch{session, input_.first_request_id, input_.first_request_id - 1, now};
   size_t deferred_bytes = 0;
   for (const EncodedPlanRequest& encoded : input_.requests) {
-    std::unique_ptr<Request> request = allocate_request();
-    request->session = session;
-    PlanTask& task = request->task;
+    std::unique_ptr<PlanTask> task = allocate_task();
+    task->connection = connection;
+    task->request.request_id = ++batch.last_id;
+    task->request.remaining_rounds = encoded.remaining_rounds;
     // One client's malformed request must not close the connection that a gateway's clients share.
-    const bool is_valid = decode_plan_request(encoded, ++batch.last_id, task.request);
-    request->is_prepared = is_leading || !is_valid;
-    task.code = ReplyCode::kInvalidArgument;
-    if (!is_valid) task.request.tables.clear();
-    if (is_leading && is_valid) prepare_request(*request);
-    if (plans_early && task.needs_planning() && !task.request.is_background) {
-      enqueue_request(*session, std::move(request));
+    if (!encoded.body.empty() && planners_.should_draft(encoded.body)) {
+      task->body.assign(encoded.body.begin(), encoded.body.end());
+    } else if (decode_task(*task, encoded.body) && is_leading) {
+      plans_.prepare_task(*task);
+    }
+    if (plans_early && is_leading && !task->body.empty()) {
+      request_draft(*session, std::move(task));
+    } else if (plans_early && task->is_prepared && can_plan_unconfirmed(*task)) {
+      enqueue_task(*session, std::move(task));
     } else {
-      deferred_bytes += sizeof(Request) + encoded.body.size();
-      batch.deferred_requests.push_back(std::move(request));
+      deferred_bytes += sizeof(PlanTask) + encoded.body.size();
+      batch.deferred_tasks.push_back(std::move(task));
     }
   }
   confirmer_.confirm_term(
@@ -98,33 +116,27 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   return true;
 }
 
-GenerationRange PlanDispatcher::find_generations(const Request& request) const {
-  GenerationRange range;
-  for (const PlanTable& table : request.task.request.tables)
-    range.intersect_with(find_generation_range(group_.tables.get_catalog(), group_.view, table.id));
-  return range;
-}
-
-void PlanDispatcher::prepare_request(Request& request) {
-  plans_.prepare_task(request.task);
-  request.generations = find_generations(request);
-}
-
 void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
   const Duration now = context_.get_time();
   session.confirmed_id = batch.last_id;
-  for (std::unique_ptr<Request>& request : batch.deferred_requests) {
-    PlanTask& task = request->task;
+  for (std::unique_ptr<PlanTask>& task : batch.deferred_tasks) {
     const std::optional<uint32_t> remaining_rounds =
-        reduce_remaining_rounds(task.request.remaining_rounds, now - batch.arrival_time, round_duration_);
+        reduce_remaining_rounds(task->request.remaining_rounds, now - batch.arrival_time, round_duration_);
     if (!remaining_rounds) {
-      lose_request(session, std::move(request));
+      lose_task(session, std::move(task));
       continue;
     }
-    task.request.remaining_rounds = *remaining_rounds;
-    if (!request->is_prepared) prepare_request(*request);
-    task.needs_planning() ? enqueue_request(session, std::move(request))
-                          : session.answers.push_back(std::move(request));
+    task->request.remaining_rounds = *remaining_rounds;
+    if (!task->body.empty()) {
+      request_draft(session, std::move(task));
+      continue;
+    }
+    if (!task->is_prepared) plans_.prepare_task(*task);
+    enqueue_task(session, std::move(task));
+  }
+  for (std::unique_ptr<PlanTask>& task : std::exchange(session.unconfirmed_drafts, {})) {
+    task->request.request_id <= batch.last_id ? enqueue_task(session, std::move(task))
+                                              : session.unconfirmed_drafts.push_back(std::move(task));
   }
   if (session.send_timer->is_set()) return;
   if (session.answers.empty() && session.last_unconfirmed_id < batch.first_id) return;
@@ -140,57 +152,110 @@ void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
 
 void PlanDispatcher::lose_batch(Session& session, const UnconfirmedBatch& batch) {
   for (uint64_t id = batch.first_id; id != batch.last_id + 1; ++id) session.lost_ids.push_back(id);
-  session.waiting_count -= std::erase_if(waiting_requests_, [&](const std::unique_ptr<Request>& request) {
-    const uint64_t id = request->task.request.request_id;
-    if (id < batch.first_id || id > batch.last_id || request->session.lock().get() != &session) return false;
-    waiting_item_count_ -= request->task.request.items.size();
-    return true;
-  });
+  for (TaskQueue* queue : {&small_tasks_, &drafted_tasks_}) {
+    session.waiting_count -= std::erase_if(queue->tasks, [&](const std::unique_ptr<PlanTask>& task) {
+      const uint64_t id = task->request.request_id;
+      if (id < batch.first_id || id > batch.last_id || task->connection != session.connection) return false;
+      queue->item_count -= task->request.items.size();
+      return true;
+    });
+  }
+  // This also ends the drafts that returned after the loss of their own batch.
+  for (std::unique_ptr<PlanTask>& task : std::exchange(session.unconfirmed_drafts, {})) {
+    task->request.request_id <= batch.last_id ? lose_task(session, std::move(task))
+                                              : session.unconfirmed_drafts.push_back(std::move(task));
+  }
   session.send_timer->set_deadline(Duration{});
 }
 
-void PlanDispatcher::lose_request(Session& session, std::unique_ptr<Request> request) {
-  session.lost_ids.push_back(request->task.request.request_id);
-  release_request(std::move(request));
+void PlanDispatcher::lose_task(Session& session, std::unique_ptr<PlanTask> task) {
+  session.lost_ids.push_back(task->request.request_id);
+  release_task(std::move(task));
   session.send_timer->set_deadline(Duration{});
 }
 
-void PlanDispatcher::enqueue_request(Session& session, std::unique_ptr<Request> request) {
-  if (waiting_requests_.size() == kMaxWaitingRequests || waiting_item_count_ >= kMaxWaitingItems)
-    return lose_request(session, std::move(request));
-  waiting_item_count_ += request->task.request.items.size();
+void PlanDispatcher::request_draft(Session& session, std::unique_ptr<PlanTask> task) {
+  planners_.is_full() ? lose_task(session, std::move(task)) : planners_.submit_task(std::move(task));
+}
+
+void PlanDispatcher::handle_draft(std::unique_ptr<PlanTask> task) {
+  Session* const session = find_session(*task);
+  if (session == nullptr) return release_task(std::move(task));
+  if (task->request.request_id > session->confirmed_id && !can_plan_unconfirmed(*task)) {
+    BATCHSTORE_PROBE("leader.draft_awaits_confirmation");
+    if (session->unconfirmed_drafts.size() == kMaxPlanBatchRequests)
+      return lose_task(*session, std::move(task));
+    return session->unconfirmed_drafts.push_back(std::move(task));
+  }
+  enqueue_task(*session, std::move(task));
+  if (!session->answers.empty()) session->send_timer->set_deadline(Duration{});
+}
+
+void PlanDispatcher::replace_draft(std::unique_ptr<PlanTask> task) {
+  BATCHSTORE_PROBE("leader.draft_outdated");
+  if (task->draft_count < kMaxDraftCount) return planners_.submit_task(std::move(task));
+  if (decode_task(*task, task->body)) plans_.prepare_task(*task);
+  handle_draft(std::move(task));
+}
+
+void PlanDispatcher::enqueue_task(Session& session, std::unique_ptr<PlanTask> task) {
+  if (!task->needs_planning()) return session.answers.push_back(std::move(task));
+  TaskQueue& queue = task->is_drafted ? drafted_tasks_ : small_tasks_;
+  if (queue.tasks.size() == kMaxWaitingRequests || queue.item_count >= kMaxWaitingItems)
+    return lose_task(session, std::move(task));
+  queue.item_count += task->request.items.size();
   ++session.waiting_count;
-  waiting_requests_.push_back(std::move(request));
-  resume_planning();
+  queue.tasks.push_back(std::move(task));
+  set_round_timer();
 }
 
 void PlanDispatcher::resume_planning() {
-  if (round_timer_->is_set() || waiting_requests_.empty()) return;
+  plans_.read_log();
+  planners_.resume_drafting();
+  set_round_timer();
+}
+
+void PlanDispatcher::set_round_timer() {
+  if (round_timer_->is_set() || (small_tasks_.tasks.empty() && drafted_tasks_.tasks.empty())) return;
   round_timer_->set_deadline(round_duration_ * static_cast<int64_t>(unplanned_round_));
 }
 
 // A plan without the closed rows would cost their clients retries and a backoff. These are the recently
 // written rows, so under skew nearly every lookup has one.
-bool PlanDispatcher::can_plan_next_request() const {
-  return !waiting_requests_.empty() && !plans_.awaits_recovery(waiting_requests_.front()->task);
+bool PlanDispatcher::can_plan_next_task(const TaskQueue& queue) const {
+  return !queue.tasks.empty() &&
+         !(plans_.awaits_recovery() && plans_.get_planner().has_closed_item(queue.tasks.front()->request));
 }
 
-void PlanDispatcher::plan_waiting_requests() {
+void PlanDispatcher::plan_waiting_tasks() {
+  plans_.read_log();
+  plan_queue(small_tasks_);
+  plan_queue(drafted_tasks_);
+  if (can_plan_next_task(small_tasks_) || can_plan_next_task(drafted_tasks_))
+    round_timer_->set_deadline(Duration{});
+}
+
+void PlanDispatcher::plan_queue(TaskQueue& queue) {
   planned_tasks_.clear();
   answered_sessions_.clear();
-  for (size_t item_count = 0; item_count < kMaxItemsPerTurn && can_plan_next_request();
-       waiting_requests_.pop_front()) {
-    std::unique_ptr<Request>& request = waiting_requests_.front();
-    const std::shared_ptr<Session> session = request->session.lock();
-    waiting_item_count_ -= request->task.request.items.size();
-    if (!session) continue;
-    item_count += request->task.request.items.size();
-    planned_tasks_.push_back(&request->task);
-    answered_sessions_.push_back(session.get());
+  for (size_t item_count = 0; item_count < kMaxItemsPerTurn && can_plan_next_task(queue);) {
+    std::unique_ptr<PlanTask> task = std::move(queue.tasks.front());
+    queue.tasks.pop_front();
+    queue.item_count -= task->request.items.size();
+    Session* const session = find_session(*task);
+    if (session == nullptr) continue;
     --session->waiting_count;
-    session->answers.push_back(std::move(request));
+    item_count += task->request.items.size();
+    if (plans_.is_outdated(*task)) {
+      // A watermark may have been left for this plan's message.
+      session->send_timer->set_deadline(Duration{});
+      replace_draft(std::move(task));
+      continue;
+    }
+    planned_tasks_.push_back(task.get());
+    answered_sessions_.push_back(session);
+    session->answers.push_back(std::move(task));
   }
-  if (can_plan_next_request()) round_timer_->set_deadline(Duration{});
   if (planned_tasks_.empty()) return;
   const Round round = plans_.plan_tasks(planned_tasks_);
   unplanned_round_ = round + 1;
@@ -201,33 +266,37 @@ void PlanDispatcher::plan_waiting_requests() {
 
 void PlanDispatcher::send_answers(Session& session, Round round) {
   session.send_timer->cancel();
-  for (std::unique_ptr<Request>& request : session.answers) {
-    if (encoded_plans_.size() >= kMaxPlanBatchBytes) send_batch(session, round);
-    EncodedPlan& plan = output_.plans.emplace_back(plans_.fill_reply(request->task, round, reply_));
+  plans_.read_log();
+  PlanPosition position = plans_.get_planner().get_state().get_position();
+  for (std::unique_ptr<PlanTask>& task : session.answers) {
+    const PlanPosition own_position = task->needs_planning() ? task->position : position;
+    if (encoded_plans_.size() >= kMaxPlanBatchBytes || (own_position != position && !output_.plans.empty()))
+      send_batch(session, round, position);
+    position = own_position;
+    EncodedPlan& plan = output_.plans.emplace_back(plans_.fill_reply(*task, round, reply_));
     plan.is_unconfirmed = plan.request_id > session.confirmed_id;
-    if (plan.awaits_confirmation()) session.last_unconfirmed_id = plan.request_id;
-    reply_.generations = find_generations(*request);
-    reply_.generations.intersect_with(request->generations);
+    if (plan.awaits_confirmation())
+      session.last_unconfirmed_id = std::max(session.last_unconfirmed_id, plan.request_id);
     const size_t size =
         plan_sizes_.emplace_back(plan.has_context() ? wire::get_encoded_size(reply_, reply_.generations) : 0);
     encoded_plans_.resize(encoded_plans_.size() + size);
     if (size != 0)
       wire::encode_into(&encoded_plans_[encoded_plans_.size() - size], reply_, reply_.generations);
-    release_request(std::move(request));
+    release_task(std::move(task));
   }
   session.answers.clear();
-  send_batch(session, round);
+  send_batch(session, round, position);
 }
 
-void PlanDispatcher::send_batch(Session& session, Round round) {
+void PlanDispatcher::send_batch(Session& session, Round round, const PlanPosition& position) {
   Bytes bodies = encoded_plans_;
   for (size_t index = 0; index < plan_sizes_.size(); bodies = bodies.subspan(plan_sizes_[index++]))
     output_.plans[index].body = bodies.first(plan_sizes_[index]);
   output_.group = context_.get_group();
   output_.lost_ids = std::exchange(session.lost_ids, {});
   output_.confirmed_id = session.confirmed_id;
-  group_.commits.get_changes().fill_batch(output_, session.listed_cursor, session.is_gateway);
-  plans_.fill_context(round, reply_);
+  plans_.get_planner().get_state().changes.fill_batch(output_, session.listed_cursor, session.is_gateway);
+  plans_.fill_context(round, position, reply_);
   output_.context = output_.change_log_id == 0 ? Bytes() : encode_plan_context(reply_, encoded_context_);
   context_.send(session.connection, output_);
   ++context_.status.plan_batches;

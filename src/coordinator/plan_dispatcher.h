@@ -4,35 +4,33 @@
 
 #include <absl/container/btree_map.h>
 
-#include "coordinator/plan_service.h"
+#include "coordinator/planner_pool.h"
 #include "coordinator/term_confirmer.h"
 
 namespace batchstore {
 
 // While the leader has a lease, a lookup with rows to read is planned at once, and a watermark confirms it
-// later, unless its gateway has a long tick. Every other request waits for its confirmation.
+// later, unless its gateway has a long tick. Every other request waits for its confirmation. A large request
+// first gets a draft from a planner thread.
 class PlanDispatcher {
  public:
-  PlanDispatcher(const CoordinatorContext& context, const GroupState& group, TermConfirmer& confirmer,
+  PlanDispatcher(const CoordinatorContext& context, GroupState& group, TermConfirmer& confirmer,
                  PlanService& plans);
 
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
   void remove_connection(ConnectionId connection) { sessions_.erase(connection); }
-  // Call when rows may have opened, and once per heartbeat interval.
+  // Call when the PlanLog has grown, and once per heartbeat interval.
   void resume_planning();
   // Tells every connection that the term is over.
   void end_sessions();
 
  private:
-  struct Session;
-  struct Request {
-    PlanTask task;
-    std::weak_ptr<Session> session;
-    bool is_prepared = false;
-    GenerationRange generations;  // As of the validation of its cached rows.
+  using Tasks = std::vector<std::unique_ptr<PlanTask>>;
+  struct TaskQueue {
+    std::deque<std::unique_ptr<PlanTask>> tasks;
+    size_t item_count = 0;
   };
-  using Requests = std::vector<std::unique_ptr<Request>>;
 
   struct Session {
     ConnectionId connection = 0;
@@ -44,7 +42,8 @@ class PlanDispatcher {
     ListedCursor listed_cursor;
     size_t waiting_count = 0;  // Of its requests that wait for their round.
     std::vector<uint64_t> lost_ids;
-    Requests answers;
+    Tasks unconfirmed_drafts;  // Those that must wait for their confirmation.
+    Tasks answers;
     std::unique_ptr<Timer> send_timer;
   };
 
@@ -54,36 +53,42 @@ class PlanDispatcher {
     uint64_t first_id = 0;
     uint64_t last_id = 0;
     Duration arrival_time{};
-    Requests deferred_requests;
+    Tasks deferred_tasks;
   };
 
   const std::shared_ptr<Session>& open_session(ConnectionId connection);
-  std::unique_ptr<Request> allocate_request();
-  void release_request(std::unique_ptr<Request> request);
-  GenerationRange find_generations(const Request& request) const;
-  void prepare_request(Request& request);
+  Session* find_session(const PlanTask& task) const;
+  std::unique_ptr<PlanTask> allocate_task();
+  void release_task(std::unique_ptr<PlanTask> task);
   void confirm_batch(Session& session, UnconfirmedBatch& batch);
   void lose_batch(Session& session, const UnconfirmedBatch& batch);
-  void lose_request(Session& session, std::unique_ptr<Request> request);
-  void enqueue_request(Session& session, std::unique_ptr<Request> request);
-  bool can_plan_next_request() const;
-  void plan_waiting_requests();
+  void lose_task(Session& session, std::unique_ptr<PlanTask> task);
+  void request_draft(Session& session, std::unique_ptr<PlanTask> task);
+  void handle_draft(std::unique_ptr<PlanTask> task);
+  void replace_draft(std::unique_ptr<PlanTask> task);
+  // Leaves a task that needs no planning in session.answers.
+  void enqueue_task(Session& session, std::unique_ptr<PlanTask> task);
+  void set_round_timer();
+  bool can_plan_next_task(const TaskQueue& queue) const;
+  void plan_waiting_tasks();
+  void plan_queue(TaskQueue& queue);
   void send_answers(Session& session, Round round);
-  void send_batch(Session& session, Round round);
+  void send_batch(Session& session, Round round, const PlanPosition& position);
 
   const CoordinatorContext& context_;
   const GroupState& group_;
   TermConfirmer& confirmer_;
   PlanService& plans_;
+  PlannerPool planners_;
   const Duration round_duration_;
   std::unique_ptr<Timer> round_timer_;
   // Requests are planned at once in a round that has had no plans yet, and otherwise together in the next.
   Round unplanned_round_ = 0;
   absl::btree_map<ConnectionId, std::shared_ptr<Session>> sessions_;
-  std::deque<std::unique_ptr<Request>> waiting_requests_;
-  size_t waiting_item_count_ = 0;
+  TaskQueue small_tasks_;  // Those without a draft. They wait for no drafted task.
+  TaskQueue drafted_tasks_;
   // The rest is kept only for its memory.
-  Requests free_requests_;
+  Tasks free_tasks_;
   std::vector<PlanTask*> planned_tasks_;
   std::vector<Session*> answered_sessions_;
   PlanRequestBatch input_;

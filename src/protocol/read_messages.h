@@ -128,7 +128,7 @@ constexpr uint64_t hash_row_key(const RowKey& key) {
 struct ChangedItem {
   uint32_t item = 0;
   bool is_shared = false;  // An earlier request with the same cache_id reads the row.
-  uint64_t cursor = 0;     // If shared: any plan with at least this cache_cursor yields a current row.
+  uint64_t cursor = 0;     // If shared: a plan that lacks no change up to here yields a current row.
   BATCHSTORE_FIELDS(item, is_shared, cursor)
 };
 
@@ -151,6 +151,7 @@ struct PlanReply {
   // The request named the previous leader's log, and this log has all changes after the request's position.
   bool continues_change_log = false;
   uint64_t cache_cursor = 0;
+  uint64_t cursor_lag = 0;  // The planned rows may lack this many of the last changes before cache_cursor.
   // Sorted by item. Those that are not shared are planned, as if they followed PlanRequest::items.
   std::vector<ChangedItem> changed_items;
   // The rows of the last changes.size() commits before cache_cursor, in order. It may omit those that an

@@ -146,8 +146,8 @@ void GroupCache::renew_claims(ReadBatch& batch) {
 }
 
 void GroupCache::store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content) {
-  if (batch.plan.stamp != 0 && batch.get_options().uses_cache) {
-    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan.stamp,
+  if (batch.plan.row_stamp != 0 && batch.get_options().uses_cache) {
+    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan.row_stamp,
                            attempt.trailer.version, content);
   }
   release_claim(*attempt.target);

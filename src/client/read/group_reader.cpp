@@ -231,6 +231,7 @@ bool GroupReader::handle_plan(BatchId batch_id, const PlanReply& plan) {
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr) return true;
   batch->plan.stamp = stamp;
+  batch->plan.row_stamp = plan.cursor_lag <= static_cast<uint32_t>(stamp) ? stamp - plan.cursor_lag : 0;
   if (has_changes) batch->get_part().sink->record_generations(plan.generations);
   if (!apply_plan(*batch, plan)) return false;
   settle_batch(*batch);

@@ -48,6 +48,7 @@ struct BatchPlan {
   PlanTiming timing;
   Duration loss_timeout{};  // A datagram that is unanswered this long after its round is abandoned.
   cache::Stamp stamp = 0;
+  cache::Stamp row_stamp = 0;  // Of the rows that it reads, or 0 if they must not be cached.
 };
 
 // A tag is (batch id, index of the read). A batch id modulo the number of groups is its group.

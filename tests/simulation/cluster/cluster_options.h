@@ -14,6 +14,15 @@ struct PoolOptions {
   bool is_added = false;  // For the last pool, and without added_group_count: its groups await AddGroups.
 };
 
+// Of each coordinator.
+struct PlannerThreadOptions {
+  uint32_t thread_count = 2;
+  bool drafts_all_requests = false;  // Not only the large ones.
+  // Before a job, and again before its result. They are log-uniform.
+  Duration min_delay = std::chrono::microseconds(10);
+  Duration max_delay = std::chrono::microseconds(100);
+};
+
 struct ClusterOptions {
   std::string code = "simplex7";
   uint32_t layout_server_count = 0;  // 0 means one group of the smallest size.
@@ -30,6 +39,7 @@ struct ClusterOptions {
       0;  // Named "zone<index>". They take the layout's diagonals, and the other nodes, in turn.
   std::vector<PoolOptions> later_pools;  // Named "pool1", "pool2" and so on.
   PoolId added_group_pool = 0;           // Its added groups follow the groups of all pools.
+  PlannerThreadOptions planners;
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.

@@ -147,9 +147,21 @@ void CoordinatorNode::begin_shutdown() {
 absl::Status CoordinatorNode::start_program(Process& process) {
   log_stamps_.resize(std::max(log_stamps_.size(), LogStampTable::count_words(get_config().servers.size())));
   initial_log_stamps_ = log_stamps_;
-  auto coordinator = Coordinator::start(
-      {get_config(), make_group_layout(get_config(), get_config().coordinators[index_].group), index_,
-       process.get_runtime(), process.get_network(), process.get_metadata(), LogStampTable(log_stamps_)});
+  CoordinatorEnvironment environment{get_config(),
+                                     make_group_layout(get_config(), get_config().coordinators[index_].group),
+                                     index_,
+                                     process.get_runtime(),
+                                     process.get_network(),
+                                     process.get_metadata(),
+                                     LogStampTable(log_stamps_)};
+  const PlannerThreadOptions& options = get_context().planners;
+  if (options.drafts_all_requests) environment.min_draft_bytes = 1;
+  planners_.clear();
+  while (planners_.size() < options.thread_count) {
+    const uint64_t seed = static_cast<uint64_t>(process.get_runtime().get_time().count()) + planners_.size();
+    environment.planner_threads.push_back(&planners_.emplace_back(process.get_runtime(), options, seed));
+  }
+  auto coordinator = Coordinator::start(std::move(environment));
   if (!coordinator.ok()) return coordinator.status();
   coordinator_ = *std::move(coordinator);
   return absl::OkStatus();

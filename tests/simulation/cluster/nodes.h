@@ -2,9 +2,12 @@
 // node's current state does nothing, so faults can overlap freely.
 #pragma once
 
+#include <deque>
+
 #include "coordinator/coordinator.h"
 #include "gateway/gateway.h"
 #include "simulation/cluster/safety_monitor.h"
+#include "simulation/cluster/simulated_planner.h"
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
 #include "witness/witness.h"
@@ -17,6 +20,7 @@ struct NodeContext {
   std::shared_ptr<const Layout> layout;
   SafetyMonitor& monitor;
   int64_t max_drift_ppm = 0;
+  PlannerThreadOptions planners;
 };
 
 class Node {
@@ -115,6 +119,7 @@ class CoordinatorNode final : public Node {
   uint32_t index_;
   std::vector<uint64_t> log_stamps_;
   std::vector<uint64_t> initial_log_stamps_;
+  std::deque<SimulatedPlanner> planners_;
   std::unique_ptr<Coordinator> coordinator_;
 };
 

@@ -18,10 +18,12 @@ Value read_metadata(const MetadataService& service, const std::string& key) {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
-    : world(seed),
-      config(make_config(options)),
-      layout(get_layout(options)),
-      context{world, config, layout, monitor, options.max_drift_ppm} {
+    : world(seed), config(make_config(options)), layout(get_layout(options)), context{world,
+                                                                                      config,
+                                                                                      layout,
+                                                                                      monitor,
+                                                                                      options.max_drift_ppm,
+                                                                                      options.planners} {
   world.links.set_frame_hook([this](const FrameInfo& info) {
     const FrameAction action = hook_ ? hook_(info) : FrameAction::kDeliver;
     if (action != FrameAction::kDeliver) return action;

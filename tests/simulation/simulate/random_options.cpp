@@ -104,6 +104,9 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   options.gateway_count = static_cast<uint32_t>(random.draw_integer(0, 3));
   options.witness_count = random.draw_element({0, 1, 1, 2, 3, 3, 3, 5});
   options.zone_count = random.draw_element({0, 0, 3, 3, 5});
+  options.planners = {.thread_count = random.draw_element({0U, 1U, 2U, 2U, 4U}),
+                      .drafts_all_requests = random.draw_boolean(0.6),
+                      .max_delay = random.draw_element<Duration>({100us, 3ms, 30ms})};
   if (layout.empty()) draw_later_pools(Random(mix_bits(seed)), options);
   return options;
 }
@@ -135,7 +138,11 @@ std::string describe_options(const ClusterOptions& options) {
              timing.delta_retention / 1ms, timing.replacement_delay / 1ms, limits.token_burst,
              limits.queued_reads, limits.queued_write_bytes, limits.retained_delta_bytes,
              limits.deduplication_capacity, limits.unstable_commits, limits.remembered_changes,
-             limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.slot_map_bytes, limits.min_staging_bytes, limits.skipped_holder_percent) +
+             limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.slot_map_bytes,
+             limits.min_staging_bytes, limits.skipped_holder_percent) +
+         fmt::format("; {} planner threads for {} requests, with delays up to {} us",
+                     options.planners.thread_count, options.planners.drafts_all_requests ? "all" : "large",
+                     options.planners.max_delay / 1us) +
          describe_later_pools(options);
 }
 

@@ -124,10 +124,12 @@ TEST_F(GroupStateTest, AnnouncesNoVoidCommitToAReturningHolder) {
   add_reports(make_range(0, 14));
   GroupView view = group_.view;
   for (const bool is_restored : {false, true}) {
-    CommitLog commits(16, /*change_log_id=*/1);
+    PlanLog plan_log;
+    CommitLog commits(plan_log);
     view.members[0].state = MemberState::kUnreachable;
     commits.start_epoch(view, group_.tables);
-    commits.advance_stable_index(commits.append_commit({kRow, 0, kOldVersion}, make_range(0, 14)));
+    commits.advance_stable_index(
+        commits.append_commits(std::array{CommitEntry{kRow, 0, kOldVersion}}, make_range(0, 14)));
     view.members[0] = {.state = MemberState::kInSync, .reachable_epoch = ++view.epoch};
     view.restore_cuts = {{.table = 1, .first_epoch = 4, .end_epoch = view.epoch, .is_final = is_restored}};
     commits.start_epoch(view, group_.tables);
