@@ -126,15 +126,18 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
   }
 }
 
-void WriteCall::complete_row(uint32_t index, Status status, Version version) {
-  --open_count_;
-  last_completion_time_ = context_.runtime.get_time();
-  if (!has_failed() || status.code == ErrorCode::kOutcomeUnknown) result_ = std::move(status);
+void WriteCall::record_version(uint32_t index, Version version) {
   do {
     if (!arguments_.versions.empty()) arguments_.versions[index] = version;
     ++completed_count_;
     index = repeats_.get_next(index);
   } while (index != RepeatIndex::kEnd);
+}
+
+void WriteCall::complete_rows(size_t row_count, Status status) {
+  open_count_ -= row_count;
+  last_completion_time_ = context_.runtime.get_time();
+  if (!has_failed() || status.code == ErrorCode::kOutcomeUnknown) result_ = std::move(status);
   if (open_count_ == 0 && (has_failed() || completed_count_ == arguments_.ids.size())) finish(result_);
 }
 

@@ -31,7 +31,8 @@ class WriteCall final : public Call, private WriteSource {
   Status describe_rejection(uint32_t index, const WriteResult& result) const override;
   void verify_incarnation() override;
   bool has_failed() const override { return !result_.ok(); }
-  void complete_row(uint32_t index, Status status, Version version) override;
+  void record_version(uint32_t index, Version version) override;
+  void complete_rows(size_t row_count, Status status) override;
 
   void start() override;
   void stop() override;

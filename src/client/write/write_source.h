@@ -23,7 +23,7 @@ class WriteSource {
   // Returns what each row counts against a window.
   virtual size_t get_row_cost() const = 0;
   size_t get_call_cost() const { return get_id_count() * get_row_cost(); }
-  // Returns the next row of `group`, which must be passed to complete_row, or nullopt if none is left.
+  // Returns the next row of `group`, which must be completed later, or nullopt if none is left.
   virtual std::optional<Row> take_next_row(GroupId group) = 0;
   // Leaves request_id and since unset.
   virtual RowWrite make_row_write(uint32_t index) const = 0;
@@ -33,8 +33,10 @@ class WriteSource {
   virtual void verify_incarnation() = 0;
   // After a row has failed, only the attempts that are in doubt are settled.
   virtual bool has_failed() const = 0;
-  // `version` is 0 unless the row was written. May call GroupWriter::remove_source.
-  virtual void complete_row(uint32_t index, Status status, Version version) = 0;
+  // `version` is 0 unless the row was written.
+  virtual void record_version(uint32_t index, Version version) = 0;
+  // Follows record_version of `row_count` rows. May call GroupWriter::remove_source.
+  virtual void complete_rows(size_t row_count, Status status) = 0;
 };
 
 }  // namespace batchstore::client

@@ -21,9 +21,10 @@ size_t WriteWindow::get_size(const Entry& entry) const {
   return std::clamp(window_.get_size(), std::min(call_bytes, kLargeBatchBytes), kMaxBytes);
 }
 
-bool WriteWindow::has_room(const Entry& entry, size_t byte_count) const {
-  const size_t open_bytes = window_.get_open_cost() + byte_count;
-  return open_bytes <= 2 * get_size(entry) && open_bytes + suspended_bytes_ <= 2 * kMaxBytes;
+size_t WriteWindow::get_room(const Entry& entry) const {
+  const size_t limit =
+      std::min(2 * get_size(entry), 2 * kMaxBytes - std::min(2 * kMaxBytes, suspended_bytes_));
+  return limit - std::min(limit, window_.get_open_cost());
 }
 
 // An overdue call goes last. Otherwise a standing queue would start every call just before its deadline.
@@ -38,10 +39,10 @@ bool WriteWindow::can_start_rows() const {
   const Entry& entry = entries_.at(*id);
   const size_t batch_bytes = std::clamp(entry.source->get_call_cost(), get_size(entry) / 2, get_size(entry));
   // The last row of a batch may exceed the window.
-  return has_room(entry, batch_bytes - std::min(batch_bytes, entry.source->get_row_cost()) + 1);
+  return get_room(entry) > batch_bytes - std::min(batch_bytes, entry.source->get_row_cost());
 }
 
-void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
+void WriteWindow::start_rows(Duration now, RowStarter start_source_rows) {
   while (can_start_rows()) {
     Entry& entry = entries_.at(*find_next_call());
     const Call& call = entry.source->get_call();
@@ -49,46 +50,49 @@ void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)>
         now - call.get_start_time() > call.get_deadline() - now) {
       overdue_calls_.insert(ready_calls_.extract(ready_calls_.begin()));
     } else {
-      fill_window(entry, start_next_row);
+      fill_window(entry, start_source_rows);
     }
   }
 }
 
-void WriteWindow::fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
+void WriteWindow::fill_window(Entry& entry, RowStarter start_source_rows) {
   entry.has_started = true;
   const CallId id = entry.source->get_call().get_id();
   leave_queue(id);
-  while (entry.open_bytes < get_size(entry)) {
-    if (!has_room(entry, 1)) return void(ready_calls_.insert(id));
-    if (!start_next_row(*entry.source)) return remove_source(*entry.source);
-    entry.open_bytes += entry.source->get_row_cost();
-    window_.add_open_cost(entry.source->get_row_cost());
-  }
+  if (entry.open_bytes >= get_size(entry)) return;
+  const size_t row_cost = entry.source->get_row_cost();
+  const size_t max_count =
+      divide_rounding_up(std::min(get_size(entry) - entry.open_bytes, get_room(entry)), row_cost);
+  const size_t row_count = start_source_rows(*entry.source, max_count);
+  entry.open_bytes += row_count * row_cost;
+  window_.add_open_cost(row_count * row_cost);
+  if (row_count < max_count) return remove_source(*entry.source);
+  if (entry.open_bytes < get_size(entry)) ready_calls_.insert(id);
 }
 
-void WriteWindow::suspend_row(const WriteSource& source) {
-  window_.remove_open_cost(source.get_row_cost());
-  suspended_bytes_ += source.get_row_cost();
+void WriteWindow::suspend_rows(size_t cost) {
+  window_.remove_open_cost(cost);
+  suspended_bytes_ += cost;
 }
 
-void WriteWindow::resume_row(const WriteSource& source) {
-  window_.add_open_cost(source.get_row_cost());
-  suspended_bytes_ -= source.get_row_cost();
+void WriteWindow::resume_rows(size_t cost) {
+  window_.add_open_cost(cost);
+  suspended_bytes_ -= cost;
 }
 
-void WriteWindow::remove_row(const WriteSource& source) {
-  window_.remove_open_cost(source.get_row_cost());
+void WriteWindow::remove_rows(const WriteSource& source, size_t cost) {
+  window_.remove_open_cost(cost);
   const auto found = entries_.find(source.get_call().get_id());
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  entry.open_bytes -= source.get_row_cost();
+  entry.open_bytes -= cost;
   if (entry.open_bytes <= get_size(entry) / 2) ready_calls_.insert(found->first);
 }
 
-void WriteWindow::record_completion(const WriteSource& source, Duration now, Duration latency) {
+void WriteWindow::record_completion(size_t cost, Duration now, Duration latency) {
   base_latency_.add_sample(now, latency);
   const Duration base = base_latency_.get_value();
-  window_.record_completion(source.get_row_cost(), compute_window_factor(latency - base, kTargetDelay, base));
+  window_.record_completion(cost, compute_window_factor(latency - base, kTargetDelay, base));
 }
 
 }  // namespace batchstore::client

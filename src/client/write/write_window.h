@@ -22,29 +22,32 @@ class WriteWindow {
   // Above that of lookups, because a sync may take that long whatever the load.
   static constexpr Duration kTargetDelay = kTargetQueueDelay * 5 / 2;
 
+  // Starts up to the given number of rows, and returns how many. Fewer means that the source has no more.
+  using RowStarter = absl::FunctionRef<size_t(WriteSource&, size_t)>;
+
   explicit WriteWindow(size_t initial_bytes) : window_(kMinBytes, initial_bytes) {}
 
   void add_source(WriteSource& source);
-  // Starts no further row of `source`. Its open rows must still be passed to remove_row.
+  // Starts no further row of `source`. Its open rows must still be passed to remove_rows.
   void remove_source(const WriteSource& source);
   bool can_start_rows() const;
-  // `start_next_row` returns false if its source has no row left.
-  void start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row);
+  void start_rows(Duration now, RowStarter start_source_rows);
 
+  // Each `cost` below is the sum of WriteSource::get_row_cost over some open rows.
   // A row that waits for a failed server says nothing about load, and counts only against 2 * kMaxBytes.
-  void suspend_row(const WriteSource& source);
-  void resume_row(const WriteSource& source);
+  void suspend_rows(size_t cost);
+  void resume_rows(size_t cost);
   // A suspended row whose primary this client cannot reach counts against no limit.
-  void exclude_row(const WriteSource& source) { suspended_bytes_ -= source.get_row_cost(); }
-  void include_row(const WriteSource& source) { suspended_bytes_ += source.get_row_cost(); }
-  bool can_include_row() const { return window_.get_open_cost() + suspended_bytes_ < 2 * kMaxBytes; }
-  // The row must not be suspended.
-  void remove_row(const WriteSource& source);
+  void exclude_rows(size_t cost) { suspended_bytes_ -= cost; }
+  void include_rows(size_t cost) { suspended_bytes_ += cost; }
+  bool can_include_rows() const { return window_.get_open_cost() + suspended_bytes_ < 2 * kMaxBytes; }
+  // The rows must not be suspended.
+  void remove_rows(const WriteSource& source, size_t cost);
 
-  // `latency` is that of a row's only attempt.
-  void record_completion(const WriteSource& source, Duration now, Duration latency);
-  // A row was answered with BUSY, or timed out.
-  void record_overload(const WriteSource& source) { window_.record_overload(source.get_row_cost()); }
+  // `latency` is that of the rows' only attempt.
+  void record_completion(size_t cost, Duration now, Duration latency);
+  // The rows were answered with BUSY, or timed out.
+  void record_overload(size_t cost) { window_.record_overload(cost); }
 
  private:
   static constexpr size_t kMinBytes = 4096;
@@ -56,11 +59,12 @@ class WriteWindow {
   };
 
   size_t get_size(const Entry& entry) const;
-  bool has_room(const Entry& entry, size_t byte_count) const;
+  // Returns the cost that may still start beside the open rows of all calls.
+  size_t get_room(const Entry& entry) const;
   // Returns the call that starts rows next.
   std::optional<CallId> find_next_call() const;
   void leave_queue(CallId id);
-  void fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row);
+  void fill_window(Entry& entry, RowStarter start_source_rows);
 
   CongestionWindow window_;
   BaseLatency base_latency_;

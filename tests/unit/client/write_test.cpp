@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numeric>
+#include <random>
 
 #include "client/write/write_window.h"
 #include "unit/client/scripted_cluster.h"
@@ -77,6 +79,46 @@ TEST_F(RowWrite, SendsOneRequestPerPrimaryAndRetriesItsWritesTogether) {
   EXPECT_EQ(requests.size(), view_.members.size());
   answer_write(requests.at(0), ReplyCode::kBusy);
   EXPECT_EQ(take_message<WriteRequest>().message.writes.size(), requests[0].message.writes.size());
+}
+
+TEST_F(RowWrite, EachRequestHasConsecutiveRequestIds) {
+  start_write(WriteKind::kAdd, list_first_ids(1000));
+  for (const auto& request : network_.take_messages<WriteRequest>()) {
+    const auto& writes = request.message.writes;
+    ASSERT_GT(writes.size(), 1);
+    for (size_t index = 0; index < writes.size(); ++index)
+      EXPECT_EQ(writes[index].request_id, writes[0].request_id + index);
+  }
+}
+
+TEST_F(RowWrite, RepeatsExactlyTheOpenRowsAfterMixedResultsAndAnEviction) {
+  const PendingCall& call = start_write(WriteKind::kAdd, list_first_ids(1000));
+  std::mt19937 random(1);
+  std::map<uint64_t, uint64_t> request_ids;  // By row.
+  std::vector<uint64_t> expected_versions(1000);
+  const std::string evicted_host = "server" + std::to_string(get_plain_position(kRow));
+  for (int round = 0; round < 100 && !call.result; ++round) {
+    for (const auto& request : network_.take_messages<WriteRequest>()) {
+      WriteReply reply{.commit_index = ++commit_index_, .retry_delay = 4ms};
+      for (const auto& write : request.message.writes) {
+        EXPECT_EQ(request_ids.try_emplace(write.row, write.request_id).first->second, write.request_id);
+        EXPECT_EQ(expected_versions[write.row], 0) << write.row;
+        const bool is_written = random() % 2 == 0;
+        if (is_written) expected_versions[write.row] = write.row + 1;
+        if (!is_written && request.host == evicted_host) continue;
+        reply.results.push_back({write.request_id, is_written ? ReplyCode::kOk : ReplyCode::kBusy, false,
+                                 is_written ? write.row + 1 : 0});
+        if (is_written && random() % 4 == 0) reply.results.push_back(reply.results.back());
+      }
+      if (random() % 2 == 0) std::ranges::shuffle(reply.results, random);
+      network_.deliver_message(request.connection, reply);
+    }
+    if (round == 0) evict_primary();
+    run_for(10ms);
+  }
+  ASSERT_TRUE(call.result.value().ok());
+  EXPECT_EQ(call.versions, expected_versions);
+  EXPECT_EQ(std::ranges::count(expected_versions, 0), 0);
 }
 
 TEST_F(RowWrite, TimeoutTellsASlowCallFromASilentPrimary) {
