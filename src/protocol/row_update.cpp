@@ -1,10 +1,13 @@
 #include "protocol/row_update.h"
 
+#include <absl/container/fixed_array.h>
 #include <fmt/core.h>
 
 #include <array>
+#include <numeric>
 
 #include "common/bytes.h"
+#include "common/vector_clones.h"
 #include "protocol/float_elements.h"
 #include "protocol/row_values.h"
 
@@ -21,19 +24,32 @@ bool is_adam(OptimizerKind kind) {
 
 template <typename Format>
 bool has_only_finite_elements(Bytes values) {
-  size_t finite_count = 0;
-  const size_t element_count = values.size() / sizeof(typename Format::Element);
-  for (size_t i = 0; i < element_count; ++i) {
-    finite_count += std::isfinite(load_element<Format>(values.data(), i)) ? 1 : 0;
+  uint32_t has_other_element = 0;
+  for (size_t i = 0; i < values.size() / sizeof(typename Format::Element); ++i) {
+    has_other_element |= std::isfinite(load_element<Format>(values.data(), i)) ? 0 : 1;
   }
-  return finite_count == element_count;
+  return has_other_element == 0;
 }
 
+// Aligned and uninitialized. Only a row of several KiB needs an allocation.
 template <typename Value>
-std::vector<Value> copy_values(Bytes bytes) {
-  std::vector<Value> values(bytes.size() / sizeof(Value));
-  std::ranges::copy(bytes, std::as_writable_bytes(std::span(values)).begin());
+using ValueArray = absl::FixedArray<Value, 4096 / sizeof(Value)>;
+
+template <typename Value>
+std::span<Value> copy_values(Bytes bytes, std::span<Value> values) {
+  std::ranges::copy(bytes, std::as_writable_bytes(values).begin());
   return values;
+}
+
+// The partial sums are independent, so the loop vectorizes, with the same result for each vector width.
+template <typename Value>
+double sum_squares(std::span<const Value> values) {
+  std::array<double, 8> sums{};
+  for (; values.size() >= sums.size(); values = values.subspan(sums.size())) {
+    for (size_t i = 0; i < sums.size(); ++i) sums[i] += double{values[i]} * values[i];
+  }
+  for (size_t i = 0; i < values.size(); ++i) sums[i] += double{values[i]} * values[i];
+  return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
 // Returns the step size. `step_count` is the part of Adam's state after the moving averages, which may be
@@ -61,9 +77,7 @@ double precondition_gradient(const OptimizerStep& step, std::span<Value> gradien
       gradient[i] /= std::sqrt(initial_accumulator + state[i]) + epsilon;
     }
   } else if (step.kind == OptimizerKind::kRowWiseAdagrad) {
-    double square_sum = 0;
-    for (const double element : gradient) square_sum += element * element;
-    state[0] += static_cast<Value>(square_sum / static_cast<double>(dimension));
+    state[0] += static_cast<Value>(sum_squares<Value>(gradient) / static_cast<double>(dimension));
     const Value divisor = std::sqrt(initial_accumulator + state[0]) + epsilon;
     for (Value& element : gradient) element /= divisor;
   } else if (is_adam(step.kind)) {
@@ -96,19 +110,21 @@ template <typename Format>
 bool apply_gradient(const OptimizerStep& step, uint64_t random_seed, Bytes gradient, MutableBytes content,
                     MutableBytes state) {
   using Value = decltype(Format::decode_element({}));
-  std::vector<Value> direction = copy_values<Value>(gradient);
-  std::vector<Value> new_state = copy_values<Value>(state);
-  const auto step_size = static_cast<Value>(precondition_gradient<Value>(step, direction, new_state));
-  for (size_t i = 0; i < direction.size(); ++i) {
-    direction[i] = load_element<Format>(content.data(), i) - step_size * direction[i];
-  }
-  std::vector<Value> values = std::move(direction);
+  ValueArray<Value> value_storage(gradient.size() / sizeof(Value));
+  ValueArray<Value> state_storage(state.size() / sizeof(Value));
+  ValueArray<std::byte> content_storage(content.size());
+  // A store could alias the arrays' own members, so only loops over spans vectorize.
+  const std::span<Value> values = copy_values<Value>(gradient, value_storage);
+  const std::span<Value> new_state = copy_values<Value>(state, state_storage);
+  const MutableBytes new_content = content_storage;
+  const auto step_size = static_cast<Value>(precondition_gradient<Value>(step, values, new_state));
+  for (size_t i = 0; i < values.size(); ++i)
+    values[i] = load_element<Format>(content.data(), i) - step_size * values[i];
   if constexpr (sizeof(typename Format::Element) == 2) {
     for (size_t i = 0; step.stochastic_rounding && i < values.size(); ++i) {
       values[i] = round_stochastically<Format>(values[i], mix_bits(mix_bits(random_seed) + i));
     }
   }
-  Buffer new_content(content.size());
   for (size_t i = 0; i < values.size(); ++i) store_element<Format>(new_content.data(), i, values[i]);
   const Bytes state_bytes = std::as_bytes(std::span(new_state));
   if (!has_only_finite_elements<Format>(new_content) ||
@@ -118,6 +134,16 @@ bool apply_gradient(const OptimizerStep& step, uint64_t random_seed, Bytes gradi
   std::ranges::copy(new_content, content.begin());
   std::ranges::copy(state_bytes, state.begin());
   return true;
+}
+
+BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] bool apply_typed_gradient(DataType data_type,
+                                                                    const OptimizerStep& step,
+                                                                    uint64_t random_seed, Bytes gradient,
+                                                                    MutableBytes content,
+                                                                    MutableBytes state) {
+  return visit_float_format(data_type, [&]<typename Format>(Format) {
+    return apply_gradient<Format>(step, random_seed, gradient, content, state);
+  });
 }
 
 }  // namespace
@@ -192,9 +218,7 @@ bool apply_row_update(const TableOptions& table, const RowUpdate& update, uint64
     }
     return true;
   }
-  return visit_float_format(table.data_type, [&]<typename Format>(Format) {
-    return apply_gradient<Format>(update.step, random_seed, input, content, state);
-  });
+  return apply_typed_gradient(table.data_type, update.step, random_seed, input, content, state);
 }
 
 }  // namespace batchstore

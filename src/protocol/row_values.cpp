@@ -7,6 +7,7 @@
 #include <array>
 
 #include "common/check.h"
+#include "common/vector_clones.h"
 #include "protocol/float_elements.h"
 
 namespace batchstore {
@@ -93,6 +94,20 @@ void fill_random_elements(std::byte* content, size_t byte_count, uint64_t state,
   }
 }
 
+BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] void add_typed_elements(DataType data_type, MutableBytes content,
+                                                                  Bytes delta) {
+  visit_float_format(data_type, [&]<typename Format>(Format) {
+    add_elements<Format>(content.data(), delta.data(), content.size());
+  });
+}
+
+BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] void fill_random_content(const TableOptions& options,
+                                                                   uint64_t state, MutableBytes content) {
+  visit_float_format(options.data_type, [&]<typename Format>(Format) {
+    fill_random_elements<Format>(content.data(), content.size(), state, options.initial_scale);
+  });
+}
+
 }  // namespace
 
 absl::Status validate_table(std::string_view name, const TableOptions& options) {
@@ -134,9 +149,7 @@ bool is_floating_point(DataType data_type) {
 
 void add_row_content(DataType data_type, MutableBytes content, Bytes delta) {
   BATCHSTORE_CHECK(content.size() == delta.size());
-  visit_float_format(data_type, [&]<typename Format>(Format) {
-    add_elements<Format>(content.data(), delta.data(), content.size());
-  });
+  add_typed_elements(data_type, content, delta);
 }
 
 void fill_initial_content(const TableOptions& options, uint64_t row, MutableBytes content) {
@@ -144,10 +157,7 @@ void fill_initial_content(const TableOptions& options, uint64_t row, MutableByte
     std::ranges::fill(content, std::byte{0});
     return;
   }
-  const uint64_t state = mix_bits(mix_bits(options.initial_seed) + row);
-  visit_float_format(options.data_type, [&]<typename Format>(Format) {
-    fill_random_elements<Format>(content.data(), content.size(), state, options.initial_scale);
-  });
+  fill_random_content(options, mix_bits(mix_bits(options.initial_seed) + row), content);
 }
 
 }  // namespace batchstore
