@@ -179,6 +179,8 @@ struct TableLookup {
   std::span<const int64_t> ids;
   std::span<std::byte> rows;
   std::span<uint64_t> versions;
+  // False neither searches nor fills the cache, which saves CPU time for rows that are about to be written.
+  bool uses_cache = true;
 };
 
 enum class WriteType : uint8_t {

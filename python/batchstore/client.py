@@ -131,7 +131,7 @@ class Client(Connection):
     def rename_tables(self, new_names: Mapping[str, str], *, replace: bool = False) -> None:
         """Gives each key's table the value as its name: all at one instant, or none.
 
-        A get_many of handles that follow names reads all of its tables from before that instant, or all from after.
+        A get_many of handles that follow names reads all tables from one side of that instant.
         """
         if not isinstance(new_names, Mapping):
             raise ArgumentTypeError(f"new_names has type {type(new_names).__name__}; expected a mapping")
@@ -264,14 +264,14 @@ class Client(Connection):
     ) -> tuple[_native.Operation, list[Output]]:
         requests, outputs = [], []
         for lookup in check_iterable("lookups", lookups):
-            if not isinstance(lookup, tuple) or len(lookup) not in (2, 3):
+            if not isinstance(lookup, tuple) or len(lookup) not in (2, 3, 4):
                 raise ArgumentTypeError(
-                    "each element of lookups must be a tuple (table, ids) or (table, ids, out)"
+                    "each element of lookups must be a tuple (table, ids[, out[, uses_cache]])"
                 )
-            table, ids, out = Lookup(*lookup)
+            table, ids, out, uses_cache = Lookup(*lookup)
             id_array = convert_ids(ids).copy()
             outputs.append(check_type("table", table, Table)._prepare_output(id_array, is_tensor(ids), out))
-            requests.append((table._get_native_table(), id_array, outputs[-1].buffer, None))
+            requests.append((table._get_native_table(), id_array, outputs[-1].buffer, None, bool(uses_cache)))
         client = self._get_handles().client
         return _native.start_lookups(client, requests, convert_timeout(timeout), is_blocking), outputs
 

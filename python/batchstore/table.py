@@ -327,7 +327,7 @@ class Table:
         is_blocking: bool,
     ) -> tuple[_native.Operation, Output]:
         output = self._prepare_output(ids, as_tensor, out)
-        request = (self._get_native_table(), ids, output.buffer, versions)
+        request = (self._get_native_table(), ids, output.buffer, versions, True)
         return _native.start_lookups(
             self.client._get_handles().client, [request], convert_timeout(timeout), is_blocking
         ), output

@@ -15,11 +15,15 @@ from batchstore.table import NativeRequest, Table
 
 
 class Lookup(NamedTuple):
-    """Like table.get(ids, out). A plain tuple (table, ids) is accepted too."""
+    """Like table.get(ids, out). A plain tuple (table, ids) is accepted too.
+
+    uses_cache=False saves the cache's CPU time for rows that are about to be written.
+    """
 
     table: Table
     ids: ArrayLike
     out: Array | None = None
+    uses_cache: bool = True
 
 
 @dataclass(frozen=True, eq=False)

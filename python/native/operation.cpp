@@ -14,6 +14,7 @@ constexpr size_t kTableField = 0;
 constexpr size_t kIdsField = 1;
 constexpr size_t kValuesField = 2;
 constexpr size_t kVersionsField = 3;
+constexpr size_t kUsesCacheField = 4;  // Of a lookup. The following are those of a write.
 constexpr size_t kKindField = 4;
 constexpr size_t kStepField = 5;
 constexpr size_t kOptimizerStateField = 6;
@@ -80,10 +81,10 @@ BufferedOperation::Pointer BufferedOperation::start_lookups(const Client& client
   auto result = std::make_unique<BufferedOperation>(client);
   std::vector<TableLookup> lookups;
   for (const nb::handle request : requests) {
-    lookups.push_back({nb::cast<Table>(request[kTableField]),
-                       result->retain_buffer<const int64_t>(request[kIdsField]),
-                       result->retain_buffer<std::byte>(request[kValuesField]),
-                       result->retain_buffer<uint64_t>(request[kVersionsField])});
+    lookups.push_back(
+        {nb::cast<Table>(request[kTableField]), result->retain_buffer<const int64_t>(request[kIdsField]),
+         result->retain_buffer<std::byte>(request[kValuesField]),
+         result->retain_buffer<uint64_t>(request[kVersionsField]), nb::cast<bool>(request[kUsesCacheField])});
   }
   result->operation_ = client.get_many_async(lookups, result->make_options(timeout));
   if (is_blocking) result->wait(std::nullopt);

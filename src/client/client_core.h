@@ -39,6 +39,7 @@ struct LookupOptions {
   bool is_background = false;
   GenerationRange* generations = nullptr;  // If set, the call intersects it with the range of its rows.
   LookupTiming timing;
+  bool uses_cache = true;
 };
 
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of

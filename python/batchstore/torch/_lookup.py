@@ -50,19 +50,28 @@ def _copy_to_device(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
     return tensor.pin_memory().to(device, non_blocking=True) if device.type == "cuda" else tensor.to(device)
 
 
+def _find_distinct_ids(input: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    """Returns them on the CPU, and `input` as indices into them."""
+    if input.is_cuda:
+        ids, indices = torch.unique(input, return_inverse=True)
+        return ids.cpu(), indices  # This waits for `indices` too, so that any stream can use them.
+    id_array, index_array = np.unique(input.numpy(), return_inverse=True)  # Twice as fast as torch's.
+    return torch.from_numpy(id_array), torch.from_numpy(index_array.reshape(input.shape))
+
+
 class TableLookup:
     """The distinct ids of one input, in ascending order, and the input as indices into them."""
 
     def __init__(self, weight: TableWeight, input: torch.Tensor) -> None:
         self.weight = weight
         self.device = input.device if input.is_cuda else weight.device
-        ids, self.indices = torch.unique(input, return_inverse=True)
-        self.ids = ids.cpu()  # From a GPU, this waits for `indices` too, so that any stream can use them.
+        self.ids, self.indices = _find_distinct_ids(input)
         self.id_array = self.ids.numpy()
         if self.id_array.size and (last_id := self.id_array[-1]) >= weight.shape[0]:  # The table may grow.
             raise InvalidArgumentError(
                 f"id {last_id} is out of range [0, {len(weight)}) of the module of {weight.table!r}"
             )
+        self._is_trained = weight.is_trainable and torch.is_grad_enabled()
         self.written_ids: list[NDArray[np.int64]] = []  # Per later write of this process.
         self.is_outdated = False  # In all rows.
 
@@ -73,13 +82,15 @@ class TableLookup:
             self.written_ids.append(ids)
 
     def make_read(self, ids: torch.Tensor) -> Lookup:
-        table = self.weight.table
-        if self.device.type != "cuda":
-            return Lookup(table, ids)
+        """The next step would invalidate the cache entries of a trained table, so it makes none."""
+        table, is_pinned = self.weight.table, self.device.type == "cuda"
         dtype = get_torch_dtype(table.dtype)
-        return Lookup(
-            table, ids, torch.empty(len(ids), table.dim, dtype=dtype, device="cpu", pin_memory=True)
+        out = (
+            torch.empty(len(ids), table.dim, dtype=dtype, device="cpu", pin_memory=True)
+            if is_pinned
+            else None
         )
+        return Lookup(table, ids, out, uses_cache=not self._is_trained)
 
     def list_outdated_indices(self) -> torch.Tensor:
         ids = self.id_array

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <tuple>
 
 #include "client/api/cancellation_scope.h"
 #include "client/api/deadline_scope.h"
@@ -36,8 +37,9 @@ bool has_outdated_binding(const CallParts& parts) {
 }
 
 // The tables of a lookup that have equal keys share a call.
-std::pair<PoolId, size_t> get_lookup_key(const TableSpec& table) {
-  return {table.pool, FlowController::get_width_class(get_row_bytes(table.options))};
+std::tuple<PoolId, size_t, bool> get_lookup_key(const CallPart& part) {
+  return {part.spec->pool, FlowController::get_width_class(get_row_bytes(part.spec->options)),
+          part.uses_cache};
 }
 
 }  // namespace
@@ -236,7 +238,7 @@ StatusCallback ClientThread::make_call_callback(const OperationPointer& operatio
 }
 
 void ClientThread::start_lookups(const OperationPointer& operation) {
-  const LookupOptions options{
+  LookupOptions options{
       operation->request.is_background,
       &operation->generations,
       {&operation->phases, engine_->loop->get_time() - operation->submission_time, operation->late_time}};
@@ -246,12 +248,13 @@ void ClientThread::start_lookups(const OperationPointer& operation) {
   absl::InlinedVector<TableRows, 1> lookups;
   for (std::span<CallPart*> remaining = remaining_parts; !remaining.empty();
        remaining = remaining.subspan(lookups.size())) {
-    const auto key = get_lookup_key(*remaining[0]->spec);
-    const auto has_key = [&](const CallPart* part) { return get_lookup_key(*part->spec) == key; };
+    const auto key = get_lookup_key(*remaining[0]);
+    const auto has_key = [&](const CallPart* part) { return get_lookup_key(*part) == key; };
     const size_t match_count = remaining.size() - std::ranges::partition(remaining, has_key).size();
     lookups.clear();
     for (const CallPart* part : remaining.first(std::min(match_count, kMaxLookupTables)))
       lookups.push_back({part->spec.get(), part->ids, part->rows, part->versions});
+    options.uses_cache = remaining[0]->uses_cache;
     remaining[0]->call =
         engine_->core->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
   }

@@ -33,6 +33,7 @@ struct CallPart {
   MutableBytes rows;                       // Both are the outputs of a lookup.
   std::span<uint64_t> versions;
   std::shared_ptr<TableBinding> state_binding;  // Of a gradient's optimizer state.
+  bool uses_cache = true;                       // See TableLookup.
   int64_t max_id = 0;                           // Of `ids`, in unsigned order. Set at the submission.
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;  // The binding's.

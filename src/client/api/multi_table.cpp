@@ -51,6 +51,7 @@ Operation Client::get_many_async(std::span<const TableLookup> lookups, CallOptio
   for (const TableLookup& lookup : lookups) {
     parts.push_back(
         client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows, lookup.versions));
+    parts.back().uses_cache = lookup.uses_cache;
   }
   return client::submit_parts(*state_, std::move(parts), options);
 }

@@ -16,10 +16,11 @@ constexpr size_t kIdsPerTurn = 512;
 
 ReadOptions make_read_options(const ClientContext& context,
                               std::span<const std::shared_ptr<const TableContext>> tables,
-                              bool is_background) {
-  ReadOptions options{.is_background = is_background,
-                      .uses_cache = context.options.cache_bytes != 0 && !is_background,
-                      .allows_copies = !is_background};
+                              const LookupOptions& lookup) {
+  ReadOptions options{
+      .is_background = lookup.is_background,
+      .uses_cache = context.options.cache_bytes != 0 && lookup.uses_cache && !lookup.is_background,
+      .allows_copies = !lookup.is_background};
   options.tables.reserve(tables.size());
   for (const auto& table : tables) options.tables.push_back({table, get_record_bytes(table->row_bytes)});
   return options;
@@ -31,8 +32,7 @@ LookupCall::LookupCall(ClientContext& context, const GroupClients& groups,
                        std::span<const std::shared_ptr<const TableContext>> tables,
                        std::span<const TableRows> lookups, const LookupOptions& options,
                        StatusCallback on_complete)
-    : ReadCall(context, groups, make_read_options(context, tables, options.is_background),
-               std::move(on_complete)),
+    : ReadCall(context, groups, make_read_options(context, tables, options), std::move(on_complete)),
       options_(options) {
   size_t output_bytes = 0;
   lookups_.reserve(lookups.size());

@@ -103,3 +103,12 @@ def test_module_keeps_its_shape_when_the_table_grows(table):
     assert_close(module.state_dict(), state_dict)
     with pytest.raises(batchstore.InvalidArgumentError, match="id 100"):
         module(torch.tensor([100]))
+
+
+def test_only_lookups_without_a_gradient_use_the_cache(local_cluster, table):
+    with local_cluster.connect(cache_name="") as client:
+        module = Embedding(client.open_table(table.name), freeze=False)
+        for is_training, expected_hit_count in ((True, 0), (True, 0), (False, 0), (False, 100), (True, 100)):
+            with torch.set_grad_enabled(is_training):
+                assert torch.equal(module(ALL_IDS), table.get(ALL_IDS))
+            assert client.get_statistics().cache_hits == expected_hit_count
