@@ -26,6 +26,7 @@ struct LoadOptions {
   uint32_t update_batch_size = 1;
   bool has_uniform_updates = false;
   bool is_lock_step = false;
+  bool writes_back = false;  // Each lookup is followed by a put of its ids.
   double burst_seconds = 0;
   uint32_t burst_row_count = 1;
   double hot_shift_seconds = 0;
@@ -34,6 +35,9 @@ struct LoadOptions {
   bool finds_goodput = false;
   double latency_bound_ms = 0;
   double goodput_precision = 0.03;
+
+  // Omits the puts of a closed loop, whose rate is not known in advance.
+  double get_write_rate() const { return update_rate + (writes_back ? rate : 0); }
 };
 
 struct BenchOptions {

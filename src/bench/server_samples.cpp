@@ -14,8 +14,9 @@ constexpr double kMaxRetainedGrowth = 0.1;
 }  // namespace
 
 double ServerSamples::get_min_seconds(const ClusterConfig& config, const LoadOptions& load) {
-  return load.update_rate == 0 ? 0
-                               : 3 * kRetentionsPerThird * convert_to_seconds(config.timing.delta_retention);
+  return load.get_write_rate() == 0
+             ? 0
+             : 3 * kRetentionsPerThird * convert_to_seconds(config.timing.delta_retention);
 }
 
 bool ServerSamples::is_due(Duration time) const {
@@ -54,7 +55,7 @@ double ServerSamples::get_token_rate() const {
 }
 
 std::optional<bool> ServerSamples::check_sustained() const {
-  if (load_.update_rate == 0) return true;
+  if (load_.get_write_rate() == 0) return true;
   if (samples_.size() < 2 || load_.seconds < get_min_seconds(config_, load_)) return std::nullopt;
   double earlier_bytes = 0;
   double later_bytes = 0;
@@ -63,7 +64,7 @@ std::optional<bool> ServerSamples::check_sustained() const {
     later_bytes += static_cast<double>(samples_[samples_.size() - 1 - index].retained_delta_bytes);
   }
   // Arrivals are Poisson, so the two sums differ by chance. This is about two standard deviations.
-  const double noise = 2 / std::sqrt(load_.update_rate * load_.seconds / 3);
+  const double noise = 2 / std::sqrt(load_.get_write_rate() * load_.seconds / 3);
   return later_bytes - earlier_bytes <= std::max(kMaxRetainedGrowth, noise) * later_bytes;
 }
 

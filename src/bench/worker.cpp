@@ -123,6 +123,7 @@ Worker::Call* Worker::take_due_call(Stream& stream, Duration now) {
   Call* call = idle_calls.empty() ? &add_idle_call(stream.kind) : idle_calls.back();
   idle_calls.pop_back();
   call->stream = &stream;
+  call->kind = stream.kind;
   call->tag = tags_.draw_bits() | 2U;  // Neither 0 nor kImportedTag.
   std::swap(call->request, stream.next_request);
   ++stream.call_count;
@@ -160,7 +161,7 @@ void Worker::start_call(Call& call) {
   call.versions.assign(ids.size(), 0);
   call.minimum_versions.resize(ids.size());
   const Duration timeout = call.request.time + context_.options.client.timeout - get_phase_time();
-  const bool is_lookup = call.stream->kind != RequestKind::kWrite;
+  const bool is_lookup = call.kind != RequestKind::kWrite;
   if (timeout <= (is_lookup ? context_.options.client.timeout / kMinTimeoutDivisor : Duration{})) {
     return finish_call(call, {ErrorCode::kTimeout,
                               "all or most of --timeout passed before the worker could start the call"});
@@ -171,8 +172,7 @@ void Worker::start_call(Call& call) {
   }
   grow_buffer(call.rows, ids.size() * row_bytes);
   const MutableBytes rows(call.rows.data(), ids.size() * row_bytes);
-  const bool is_write = call.stream->kind == RequestKind::kWrite;
-  for (size_t index = 0; is_write && index < ids.size(); ++index) {
+  for (size_t index = 0; !is_lookup && index < ids.size(); ++index) {
     fill_row(ids[index], call.tag, rows.subspan(index * row_bytes, row_bytes));
   }
   context_.verifier.get_minimum_versions(ids, call.minimum_versions);
@@ -183,29 +183,33 @@ void Worker::start_call(Call& call) {
                         finish_call(call, status);
                       }},
                       .phases = &call.lookup_phases};
-  if (is_write) {
-    table_.put_async(ids, rows, std::move(options));
-  } else {
+  if (is_lookup) {
     table_.get_async(ids, rows, std::move(options));
+  } else {
+    table_.put_async(ids, rows, std::move(options));
   }
 }
 
 void Worker::finish_call(Call& call, const Status& status) {
   Stream& stream = *call.stream;
   const std::vector<int64_t>& ids = call.request.ids;
-  CallOutcome outcome{stream.kind, call.request.time, get_phase_time(), ids.size()};
+  CallOutcome outcome{call.kind, call.request.time, get_phase_time(), ids.size()};
   const CallRecord record{ids, call.minimum_versions, call.versions,
                           static_cast<uint64_t>(call.wall_start_time.count() / 1000),
                           static_cast<uint64_t>(get_wall_time().count() / 1000 + 1)};
   outcome.lookup_phases = call.lookup_phases;
   if (!status.ok()) outcome.error = status.message;
-  if (stream.kind == RequestKind::kWrite) {
+  if (call.kind == RequestKind::kWrite) {
     outcome.verdict = context_.verifier.check_write(record, call.tag);
   } else if (status.ok()) {
     const MutableBytes rows(call.rows.data(), ids.size() * context_.options.row_bytes);
     outcome.verdict = context_.verifier.check_read(record, rows);
   }
   context_.measurements.record_call(phase_, outcome);
+  if (status.ok() && call.kind == RequestKind::kRead && phase_.load.writes_back) {
+    call.kind = RequestKind::kWrite;
+    return start_call(call);
+  }
 
   std::unique_lock lock(mutex_);
   const bool was_at_limit = is_at_limit(stream);

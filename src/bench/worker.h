@@ -37,6 +37,7 @@ class Worker {
 
   struct Call {
     Stream* stream = nullptr;
+    RequestKind kind = RequestKind::kRead;  // That of `stream`, or kWrite for the put after a lookup.
     Request request;
     uint64_t tag = 0;
     Duration wall_start_time{};

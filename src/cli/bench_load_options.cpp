@@ -23,6 +23,7 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
   add_number(command, "--update-batch", options.update_batch_size, 1, kMaxBatchSize, "Rows per update call")
       ->needs("--update-rate");
   command.add_flag("--uniform-updates", options.has_uniform_updates, "Update all rows equally often");
+  command.add_flag("--write-back", options.writes_back, "After each lookup, write all its rows");
   command.add_flag("--lock-step", options.is_lock_step, "All workers start each batch at the same time")
       ->excludes("--in-flight");
   add_number(command, "--burst-interval", options.burst_seconds, 0.001, kMaxSeconds,

@@ -50,6 +50,15 @@ def test_updates_go_in_batches_at_the_same_row_rate(shared_cluster: Cluster) -> 
     assert "--update-batch requires --update-rate" in get_error(*bench, "--update-batch", 20)
 
 
+@pytest.mark.parametrize("load", ["--rate 3000 --lock-step", "--in-flight 1"])
+def test_trainers_write_back_each_row_that_they_read(shared_cluster: Cluster, load: str) -> None:
+    options = f"--rows 70 --row-bytes 64 --zipf 1.3 --batch 50 --workers 3 --seconds 1 --write-back {load}"
+    report = run_bench(shared_cluster, options)
+    assert report["written_rows"] == report["verified_rows"] > 0
+    assert report["write_p50_ms"] > report["batch_p50_ms"]
+    assert (report["failed_batches"], report["untracked_rows"]) == (0, 0)
+
+
 def test_reports_the_phases_of_lookups(shared_cluster: Cluster) -> None:
     names = ["client_queue", "plan", "confirmation", "read", "decode"]
     options = "--rows 50 --in-flight 1 --batch 8 --seconds 0.5 --cache-bytes 0"
