@@ -18,7 +18,8 @@ struct AppliedWrite {
 };
 using AppliedWrites = absl::InlinedVector<AppliedWrite, 1>;
 
-// One step of a row from a committed version to the next.
+// One step of a row from a committed version to the next. A *blind* put does not know that version, and has
+// its own as base_version: any commit of a higher version supersedes it. It is always an image.
 struct RowDelta {
   RowKey row;
   Version base_version = 0;

@@ -17,6 +17,7 @@
  * - PARTIAL_HEARTBEATS: A heartbeat can carry a prefix of the commit log.
  * - DECODES: A holder can decode a missing delta instead of fetching it.
  * - FULL_LOGS: The set of holders that sync in a separate step, and lack log space at each FENCE (none).
+ * - BLIND_PUTS: Up to this epoch, a primary can write without reading the row, so that nobody knows the delta's base.
  * - DELAYED_READS: One plan is executed at every later time. */
 
 #include "common.pml"
@@ -60,6 +61,10 @@
 #define PREPARE_CHECKED 37      /* A fenced holder refuses PREPAREs until its disk has passed a check. */
 #define RESIDUAL_DISTANCE 38    /* Evictions leave more than w + f positions of every codeword in sync. */
 #define LOWER_AFTER_PREPARE 39  /* w is lowered during a roll-forward only when its PREPAREs satisfy the new value. */
+#define BLIND_AFTER_SETTLE 40   /* A blind put waits until all earlier epochs are settled. */
+#define BLIND_AFTER_STABLE 41   /* It also waits until a later commit is stable, so that all holders know that. */
+#define BLIND_ON_STABLE_BASE 42 /* Its primary retains no committed delta of the row. */
+#define PREPARE_UNSETTLED 43    /* A holder refuses the PREPAREs of settled epochs. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -12,6 +12,13 @@
 #define HAS_OLD_DISK(leader) \
   (!REQUIRE(DISK_CHECK, leader.durable_indexes[RESTARTING_HOLDER] >= leader.required_index) || \
    leader.is_catch_up_lost)
+#ifdef BLIND_PUTS
+#define CAN_PUT_BLINDLY (SESSION.can_put_blindly && REQUIRE(BLIND_ON_STABLE_BASE, DISK.committed == 0))
+#define IS_SETTLED(epoch) (epoch <= SESSION.settled_epoch)
+#else
+#define CAN_PUT_BLINDLY false
+#define IS_SETTLED(epoch) false
+#endif
 
 inline discard_pending(pending_delta) {
   IF(DISK.prepare_epochs[pending_delta] != 0)
@@ -24,7 +31,7 @@ inline mark_committed(committed_delta) {
   INSERT(DISK.committed, committed_delta);
   DISK.prepare_epochs[committed_delta] = 0;
   FOR_EACH_DELTA(e) {
-    IF(base_versions[e] == base_versions[committed_delta]) discard_pending(e) END
+    IF(SUPERSEDES(committed_delta, e)) discard_pending(e) END
   }
   for (e : 0 .. MAX_PREPARES - 1) {
     IF(IS_SENDING(e) && prepares[e].delta == committed_delta) prepares[e].is_in_flight = false END
@@ -53,13 +60,18 @@ inline send_prepare(sent_delta) {
   prepare_count++
 }
 
-inline start_write() {
+inline start_write(is_blind) {
   d_step {
     delta_count < WRITES && prepare_count < MAX_PREPARES && SESSION.is_joined && OWN_VIEW.primary == h &&
-        REQUIRE(PRIMARY_LOG, SESSION.can_write) && !HAS_DELTA_IN_FLIGHT ->
+        REQUIRE(PRIMARY_LOG, SESSION.can_write) && !HAS_DELTA_IN_FLIGHT &&
+        (!is_blind || CAN_PUT_BLINDLY) ->
     read_version(h, 0, DISK.committed);
     IF(is_satisfied)
       base_versions[delta_count] = version;
+#ifdef BLIND_PUTS
+      IF(is_blind) INSERT(blind_deltas, delta_count) END;
+      version_epochs[delta_count] = SESSION.epoch;
+#endif
       send_prepare(delta_count);
       delta_count++
     END
@@ -88,14 +100,15 @@ inline receive_prepare(p) {
         REQUIRE(PREPARE_CHECKED, SESSION.term == 0 || SESSION.is_joined) &&
         REQUIRE(PREPARE_TERM, views[prepares[p].epoch].term >= SESSION.term) &&
         REQUIRE(PREPARE_INDEX, prepares[p].sender_index >= DISK.folded_index) &&
+        REQUIRE(PREPARE_UNSETTLED, !IS_SETTLED(prepares[p].epoch)) &&
         REQUIRE(REJOIN_DISCARDS, prepares[p].epoch >= OWN_VIEW.joined_epochs[h]) &&
         CONTAINS(GET_ACTIVE(views[prepares[p].epoch]), h) ->
     j = prepares[p].delta;
     is_satisfied = true; /* No other delta on the same version is known to be committed. */
     FOR_EACH_DELTA(d) {
       if
-      :: CONTAINS(DISK.stored, d) && GET_VERSION(d) == base_versions[j] -> mark_committed(d)
-      :: d != j && CONTAINS(DISK.committed, d) && base_versions[d] == base_versions[j] -> is_satisfied = false
+      :: !IS_BLIND(j) && CONTAINS(DISK.stored, d) && GET_VERSION(d) == base_versions[j] -> mark_committed(d)
+      :: d != j && CONTAINS(DISK.committed, d) && SUPERSEDES(d, j) -> is_satisfied = false
       :: else -> IF(!HAS_RULE(KEEP_PENDING) && d != j) discard_pending(d) END
       fi
     }
@@ -150,6 +163,9 @@ inline restart_from_backup() {
   SESSION.epoch = 0;
   SESSION.unsynced_prepares = 0;
   SESSION.unsynced_deltas = 0;
+#ifdef BLIND_PUTS
+  SESSION.settled_epoch = 0;
+#endif
   SESSION.is_restarted = true;
   SESSION.is_joined = false;
   SESSION.can_write = false
@@ -157,7 +173,10 @@ inline restart_from_backup() {
 
 proctype run_holder(byte h) {
   do
-  :: start_write()
+  :: start_write(false)
+#ifdef BLIND_PUTS
+  :: start_write(true)
+#endif
   :: sync_log()
   FOR_ANY_PREPARE(receive_prepare)
   FOR_ANY_PREPARE(receive_commit_reply)
@@ -183,6 +202,10 @@ inline receive_view() {
     FOR_EACH_DELTA(d) {
       IF(HAS_RULE(REJOIN_DISCARDS) && DISK.prepare_epochs[d] < LEADER_VIEW.joined_epochs[h]) discard_pending(d) END
     }
+#ifdef BLIND_PUTS
+    SESSION.settled_index = 0;
+    SESSION.can_put_blindly = false;
+#endif
     SESSION.epoch = LEADER.epoch;
     SESSION.can_write = false
   END
@@ -285,6 +308,14 @@ inline receive_heartbeat(omitted_count) {
         SESSION.is_restarted = false;
         SESSION.first_epoch = 0
       END;
+#ifdef BLIND_PUTS
+      SESSION.settled_epoch = LEADER.settled_epoch;
+      IF(OWN_VIEW.primary == h && OWN_VIEW.unreachable == 0 &&
+         REQUIRE(BLIND_AFTER_SETTLE, LEADER.settled_epoch + 1 == LEADER.epoch))
+        IF(SESSION.settled_index == 0) SESSION.settled_index = LEADER.commit_index END;
+        SESSION.can_put_blindly = REQUIRE(BLIND_AFTER_STABLE, LEADER.stable_index > SESSION.settled_index)
+      END;
+#endif
       SESSION.can_write = OWN_VIEW.primary == h
     END
   }

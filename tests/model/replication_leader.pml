@@ -129,7 +129,7 @@ inline recover_row() {
           IF(CONTAINS(members, i) &&
              (CONTAINS(LEADER.reports[i].committed, d) || LEADER.reports[i].prepare_epochs[d] != 0))
             FOR_EACH_DELTA(e) {
-              IF(GET_VERSION(e) == base_versions[d]) INSERT(version, e) END
+              IF(!IS_BLIND(d) && GET_VERSION(e) == base_versions[d]) INSERT(version, e) END
             }
             INSERT(deltas, d);
             version = version | LEADER.reports[i].committed
@@ -143,7 +143,11 @@ inline recover_row() {
       highest_epoch = 0;
       FOR_EACH_HOLDER(i) {
         FOR_EACH_DELTA(d) {
-          IF(CONTAINS(members, i) && base_versions[d] == version &&
+          is_satisfied = IS_BLIND(d) || base_versions[d] == version; /* No commit supersedes d. */
+          FOR_EACH_DELTA(e) {
+            IF(IS_BLIND(d) && CONTAINS(version, e) && !IS_NEWER(d, e)) is_satisfied = false END
+          }
+          IF(CONTAINS(members, i) && is_satisfied &&
              LEADER.reports[i].prepare_epochs[d] > (HAS_RULE(HIGHEST_EPOCH) -> highest_epoch : 0))
             highest_epoch = LEADER.reports[i].prepare_epochs[d];
             LEADER.roll_forward_delta = d
@@ -340,6 +344,13 @@ proctype run_leader(byte l) {
   :: abandon_roll_forward()
 #ifdef VIEWS_IN_DOUBT
   :: d_step { IS_VIEW_IN_DOUBT -> adopt_view() }
+#endif
+#ifdef BLIND_PUTS
+  :: d_step { /* A commit of another row. */
+       LEADER.term != 0 && LEADER.row_state == OPEN && other_commit_epoch < LEADER.epoch && LEADER.epoch <= BLIND_PUTS ->
+       other_commit_epoch = LEADER.epoch;
+       LEADER.commit_index++
+     }
 #endif
 #ifdef DELAYED_READS
   :: plan_delayed_read()

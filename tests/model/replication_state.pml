@@ -50,6 +50,18 @@
 
 /* A version is represented by the set of the deltas that it contains. */
 #define GET_VERSION(delta) (base_versions[delta] | BIT(delta))
+#ifdef BLIND_PUTS
+#define IS_BLIND(delta) CONTAINS(blind_deltas, delta)
+/* Compares the numbers of two deltas' versions. */
+#define IS_NEWER(left, right) \
+  (version_epochs[left] > version_epochs[right] || (version_epochs[left] == version_epochs[right] && left > right))
+#else
+#define IS_BLIND(delta) false
+#define IS_NEWER(left, right) false
+#endif
+/* Whether the commit of `winner` shows that `loser` cannot commit. A blind delta counts as its own base. */
+#define SUPERSEDES(winner, loser) \
+  (IS_BLIND(loser) -> IS_NEWER(winner, loser) : base_versions[loser] == base_versions[winner])
 /* The first commit of each term belongs to another row. */
 #define GET_FIRST_INDEX(term) (16 * (term))
 
@@ -93,6 +105,11 @@ typedef Session {
   byte first_epoch; /* Of the first session, while is_restarted. */
   byte unsynced_prepares; /* Their acknowledgements await a sync. */
   byte unsynced_deltas;   /* The holder has them only from those. */
+#ifdef BLIND_PUTS
+  byte settled_epoch;
+  byte settled_index; /* The commit index when it learned that all earlier epochs are settled, or 0. */
+  bool can_put_blindly;
+#endif
   bool is_restarted;
   bool is_joined;
   bool can_write
@@ -159,6 +176,11 @@ Leader leaders[2];
 Prepare prepares[MAX_PREPARES];
 Plan delayed_plan;
 byte base_versions[WRITES];
+#ifdef BLIND_PUTS
+byte blind_deltas; /* Only the properties use their base_versions. */
+byte version_epochs[WRITES];
+byte other_commit_epoch; /* The last in which another row had a commit. */
+#endif
 byte delta_count;
 byte prepare_count;
 byte takeover_count;

@@ -329,7 +329,10 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
 void Follower::follow_log(const Heartbeat& heartbeat) {
   ReplicaState& state = replica_.get_state();
   const LogUpdate& log = heartbeat.log;
-  ProgressRecord progress{.applied_index = log.commit_index, .stable_index = log.stable_index};
+  ProgressRecord progress{.applied_index = log.commit_index,
+                          .stable_index = log.stable_index,
+                          .aborted_epoch = FollowerState::get_aborted_epoch(heartbeat)};
+  progress.commits.reserve(log.commits.size());
   for (const CommitEntry& entry : log.commits) {
     if (!state.get_tables().get_holders(entry.row).empty()) progress.add_commit(entry);
   }
@@ -337,7 +340,7 @@ void Follower::follow_log(const Heartbeat& heartbeat) {
   session_.apply_heartbeat(heartbeat, state.get_member().state);
   check_invariants();
   replicator_.follow_leader(log.settled_epoch);
-  // Not logged: a replay brings these deltas back only until the next heartbeat.
+  // While some rows are closed, this is not logged: a replay brings the deltas back until the next heartbeat.
   state.get_ledger().erase_aborted_deltas(
       log.settled_epoch, [&](const RowKey& row) { return session_.is_row_open(state.get_tables(), row); });
   fetcher_.schedule_requests();

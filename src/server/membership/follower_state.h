@@ -17,6 +17,8 @@ class FollowerState {
  public:
   // `has_rejoined`: the view makes the server catch up anew.
   void apply_fence(ConnectionId connection, Epoch epoch, bool has_rejoined);
+  // Returns the heartbeat's settled epoch, or 0 if one of the server's rows is closed.
+  static Epoch get_aborted_epoch(const Heartbeat& heartbeat);
   // Returns false for a duplicate, and for a heartbeat that a later one of its epoch has overtaken.
   bool accept_heartbeat(uint64_t number);
   // The leader has said that the server is out or has no position, so the logged view is outdated.
@@ -35,6 +37,11 @@ class FollowerState {
   ConnectionId get_leader_connection() const { return leader_connection_; }
   const PositionSet& get_readable() const { return readable_; }
   Epoch get_first_epoch() const { return first_epoch_; }
+  // The server must keep no pending delta that was prepared before this epoch.
+  Epoch get_aborted_epoch() const { return aborted_epoch_; }
+  // Returns whether every active member has durably erased its pending deltas of earlier epochs, provided
+  // that none is unreachable. No leader can then commit a version below those that a primary chooses now.
+  bool has_ended_earlier_epochs() const { return has_ended_earlier_epochs_; }
   const WriteAdmission& get_admission() const { return admission_; }
   // Returns whether the server is following, and the commits that it has applied include all of `row`'s
   // commits from earlier terms.
@@ -45,6 +52,10 @@ class FollowerState {
   ConnectionId leader_connection_ = 0;
   Epoch first_epoch_ = 0;  // Of the first Fence to this process.
   uint64_t heartbeat_number_ = 0;
+  Epoch aborted_epoch_ = 0;
+  // If not 0, each heartbeat with a higher commit index aborts all epochs before the current one.
+  CommitIndex abort_index_ = 0;
+  bool has_ended_earlier_epochs_ = false;
   bool is_serving_ = false;
   bool has_checked_disk_ = false;
   bool is_restarted_ = true;

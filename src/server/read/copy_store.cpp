@@ -63,7 +63,8 @@ void CopyStore::finish_load(CopyId id, Buffer record) {
 Bytes CopyStore::advance_record(Copy& copy, Version version) {
   const Version stored_version = read_trailer(copy.record).version;
   absl::InlinedVector<const Delta*, 4> deltas;
-  for (; version > stored_version; version = deltas.back()->base_version) {
+  for (; version > stored_version;
+       version = deltas.back()->is_image ? stored_version : deltas.back()->base_version) {
     deltas.push_back(ledger_.find_delta({copy.load.key, version}));
     if (deltas.back() == nullptr || deltas.back()->bytes.size() != copy.record.size()) return {};
   }

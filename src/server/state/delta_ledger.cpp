@@ -56,6 +56,11 @@ Bytes DeltaLedger::find_newest_image(const RowKey& row) const {
   return is_unabsorbed_image(newest) ? newest->bytes : Bytes();
 }
 
+bool DeltaLedger::has_committed_delta(const RowKey& row) const {
+  const DeltaChain* chain = find_chain(row);
+  return chain != nullptr && chain->find_delta_at(kMaxCommitIndex) != nullptr;
+}
+
 bool DeltaLedger::is_superseded(const DeltaId& id, Version base_version) const {
   const DeltaChain* chain = find_chain(id.row);
   return chain != nullptr && chain->find_delta(id.version) == nullptr &&
@@ -388,7 +393,8 @@ bool DeltaLedger::advance_before_epoch(const TableEntry& table, StripeId stripe,
     Version target = 0;
     for (const Delta* delta : chain.get_deltas()) {
       if (delta->is_pending()) continue;
-      if (get_stamp_epoch(delta->version) >= epoch) return delta->base_version;
+      if (get_stamp_epoch(delta->version) >= epoch)
+        return delta->base_version == delta->version ? target : delta->base_version;
       target = delta->version;
     }
     return target;

@@ -62,6 +62,7 @@ class DeltaLedger {
   // Returns the row's record at its newest committed version, or no bytes unless that is a retained image.
   // Requires that the row's table has no unfinished restore.
   Bytes find_newest_image(const RowKey& row) const;
+  bool has_committed_delta(const RowKey& row) const;
   // Returns whether add_prepared would drop the delta, because another one is committed on its base.
   bool is_superseded(const DeltaId& id, Version base_version) const;
   // Visits the deltas of stripes `first` to `last`, inclusive.

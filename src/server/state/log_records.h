@@ -24,13 +24,14 @@ enum class RecordType : uint8_t {
   kIdentity,
   kView,
   kVersion2Prepare,
-  kProgress,
+  kVersion2Progress,
   kVersion2Delta,
   kRestores,
   kLogStamp,
   kPrepare,
   kDelta,
   kHistory,
+  kProgress,
 };
 
 // The first record of every log and checkpoint.
@@ -72,7 +73,8 @@ struct ProgressRecord {
   std::vector<Commit> commits;
   CommitIndex applied_index = 0;
   CommitIndex stable_index = 0;
-  BATCHSTORE_FIELDS(commits, applied_index, stable_index)
+  Epoch aborted_epoch = 0;  // After the commits, the pending deltas that were prepared before it are erased.
+  BATCHSTORE_FIELDS(commits, applied_index, stable_index, aborted_epoch)
 
   void add_commit(const CommitEntry& entry) {
     commits.push_back({entry.row, entry.base_version, entry.version, entry.index});

@@ -128,6 +128,7 @@ void ReplicaState::apply_record(const ProgressRecord& record) {
   for (size_t offset = 0; offset < commits.size(); offset += DeltaLedger::kMaxPrefetchedRows)
     apply_commits(
         commits.subspan(offset, std::min(commits.size() - offset, DeltaLedger::kMaxPrefetchedRows)));
+  ledger_.erase_aborted_deltas(record.aborted_epoch, [](const RowKey&) { return true; });
   applied_index_ = std::max(applied_index_, record.applied_index);
   stable_index_ = std::max(stable_index_, record.stable_index);
   if (get_stamp_epoch(record.stable_index) < stability_epoch_) return;
@@ -154,7 +155,8 @@ bool ReplicaState::replay_record(Bytes record) {
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
                     CaughtUpRecord, RestoresRecord, HistoryRecord, LogStampRecord, version1::ViewRecord,
                     version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord,
-                    version2::PrepareRecord, version2::DeltaRecord, version2::HistoryRecord>(*this, record);
+                    version2::PrepareRecord, version2::ProgressRecord, version2::DeltaRecord,
+                    version2::HistoryRecord>(*this, record);
 }
 
 void ReplicaState::emit_small_records(RecordSink emit_record) const {

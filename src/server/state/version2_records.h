@@ -36,6 +36,18 @@ inline batchstore::PrepareRecord migrate_record(const PrepareRecord& record) {
   return prepare;
 }
 
+struct ProgressRecord {
+  static constexpr RecordType kType = RecordType::kVersion2Progress;
+  std::vector<batchstore::ProgressRecord::Commit> commits;
+  CommitIndex applied_index = 0;
+  CommitIndex stable_index = 0;
+  BATCHSTORE_FIELDS(commits, applied_index, stable_index)
+};
+
+inline batchstore::ProgressRecord migrate_record(const ProgressRecord& record) {
+  return {record.commits, record.applied_index, record.stable_index};
+}
+
 struct DeltaRecord {
   static constexpr RecordType kType = RecordType::kVersion2Delta;
   RowKey row;

@@ -6,7 +6,7 @@ namespace batchstore {
 
 bool DeltaReceiver::is_intact(const RowDelta& delta) const {
   const TableEntry* table = context_.state.get_tables().find_table(delta.row.table);
-  return delta.version > delta.base_version &&
+  return (delta.is_image ? delta.version >= delta.base_version : delta.version > delta.base_version) &&
          (table == nullptr || delta.bytes.size() == table->record_bytes) &&
          (!delta.is_image || context_.environment.layout->get_parameters().is_replicated);
 }
@@ -16,6 +16,10 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
   if (!context_.session.is_fenced() || !context_.session.has_checked_disk() ||
       !state.get_member().is_active() || unit.epoch < state.get_view().term) {
     BATCHSTORE_PROBE("server.prepare_fenced_out");
+    return false;
+  }
+  if (unit.epoch < context_.session.get_aborted_epoch()) {
+    BATCHSTORE_PROBE("server.settled_prepare_refused");
     return false;
   }
   // The ledger no longer shows the commits up to this index, so it cannot tell whether they include the unit

@@ -265,6 +265,15 @@ bool Primary::admit_row(Row& row, Duration now) {
   return false;
 }
 
+// The delta then cannot tell a new leader that its base has committed, so every holder must know that
+// already.
+bool Primary::can_put_blindly(const Row& row) const {
+  return row.writes.front().request->operation.kind == WriteKind::kPut &&
+         context_.environment.layout->get_parameters().is_replicated &&
+         context_.session.has_ended_earlier_epochs() && context_.state.get_unreachable().empty() &&
+         !context_.state.get_ledger().has_committed_delta(row.key);
+}
+
 bool Primary::load_records(Row& row) {
   const auto load_record = [&](const RowKey& key, Buffer& record) {
     const Bytes image = context_.state.has_unfinished_restore(key.table)
@@ -280,7 +289,7 @@ bool Primary::load_records(Row& row) {
     return false;
   };
   RowRecords& records = row.records;
-  if (records.record.empty() && !load_record(row.key, records.record)) return false;
+  if (records.record.empty() && !can_put_blindly(row) && !load_record(row.key, records.record)) return false;
   const TableId state_table = row.writes.front().request->operation.get_state_table();
   if (state_table == 0 || state_table == records.state_table) return true;
   if (!load_record({row.key.stripe, state_table, row.key.slot}, records.state_record)) return false;
@@ -337,12 +346,15 @@ void Primary::start_units(Duration now) {
 std::vector<Primary::Row*>* Primary::apply_batch(Row& row) {
   const TableId batch_state_table = row.writes.front().request->operation.get_state_table();
   const TableEntry& table = *context_.state.get_tables().find_table(row.key.table);
+  const bool is_blind = row.records.record.empty();
+  if (is_blind) BATCHSTORE_PROBE("primary.blind_put");
   editor_.start_edit(table, row.row, row.records);
   row.batch_size = 0;
   auto* write = row.writes.begin();
   for (; write != row.writes.end() && row.batch_size < kMaxBatchWrites; ++write) {
     const TableId state_table = write->request->operation.get_state_table();
     if (state_table != 0 && state_table != batch_state_table) break;
+    if (is_blind && row.batch_size == 0 && write->request->operation.kind != WriteKind::kPut) break;
     if (answer_from_history(*write, row.key)) continue;
     if (const ReplyCode code = check_table_version(table.spec, write->request->operation);
         code != ReplyCode::kOk) {
@@ -356,6 +368,7 @@ std::vector<Primary::Row*>* Primary::apply_batch(Row& row) {
   if (row.writes.begin() + row.batch_size != write)
     row.writes.erase(row.writes.begin() + row.batch_size, write);
   if (row.batch_size != 0) return editor_.finish_edit(row.key) ? &edited_rows_ : &refused_rows_;
+  if (is_blind) row.records.clear_records();
   row.writes.empty() ? retire_row(row) : make_waiting(row);
   return nullptr;
 }

@@ -86,6 +86,8 @@ class Primary {
   void drop_expired_writes(Row& row, Duration now);
   // Returns whether the row may be written now. Otherwise blocks or releases it.
   bool admit_row(Row& row, Duration now);
+  // Returns whether the row's next write is a put that needs no old record.
+  bool can_put_blindly(const Row& row) const;
   // Returns whether the row has the records that its next batch needs. Otherwise starts a load.
   bool load_records(Row& row);
   void finish_load(const RowLoader::Load& load, Bytes record);

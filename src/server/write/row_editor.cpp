@@ -14,6 +14,8 @@ void RowEditor::start_edit(const TableEntry& table, uint64_t row, RowRecords& re
   options_ = &table.spec.options;
   row_ = row;
   records_ = &records;
+  is_blind_ = records.record.empty();
+  records.record.resize(table.record_bytes);
   version_ = read_trailer(records.record).version;
   has_changed_state_ = false;
   applied_writes_.clear();
@@ -69,7 +71,9 @@ ReplyCode RowEditor::change_records(const WriteOperation& operation, Bytes input
 
 bool RowEditor::finish_edit(const RowKey& key) {
   if (applied_writes_.empty()) return false;
-  add_delta(key, records_->record, old_record_).writes = applied_writes_;
+  RowDelta& delta = add_delta(key, records_->record, old_record_);
+  delta.writes = applied_writes_;
+  if (is_blind_) delta.base_version = version_;
   if (has_changed_state_) {
     add_delta({key.stripe, records_->state_table, key.slot}, records_->state_record, old_state_record_)
         .anchor_table = key.table;

@@ -47,7 +47,8 @@ class RowEditor {
  public:
   explicit RowEditor(bool uses_images) : uses_images_(uses_images) {}
 
-  // The arguments must stay valid until finish_edit.
+  // The arguments must stay valid until finish_edit. Without a record, the edit is blind, and its first write
+  // must be a put.
   void start_edit(const TableEntry& table, uint64_t row, RowRecords& records);
   // Returns the row's version after the writes so far.
   Version get_version() const { return version_; }
@@ -71,6 +72,7 @@ class RowEditor {
   uint64_t row_ = 0;
   RowRecords* records_ = nullptr;
   Version version_ = 0;
+  bool is_blind_ = false;
   bool has_changed_state_ = false;
   AppliedWrites applied_writes_;
   Buffer old_record_;

@@ -45,6 +45,29 @@ TEST(RecoveryRule, InfersTheCommitOfABaseVersion) {
   EXPECT_EQ(rule.compute_recovery().roll_forwards.at(kRow).version, kSecond);
 }
 
+TEST(RecoveryRule, RollsForwardABlindPutUnlessAHigherVersionHasCommitted) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kFirst, 5, true});
+  rule.add_report(2, {kRow, kSecond, kSecond, 5, false});
+  EXPECT_THAT(list_versions(rule.compute_recovery()), ElementsAre(kFirst));
+  EXPECT_EQ(rule.compute_recovery().roll_forwards.at(kRow).version, kSecond);
+
+  rule.add_report(1, {kRow, kFirst, kRival, 6, false});
+  EXPECT_EQ(rule.compute_recovery().roll_forwards.at(kRow).version, kRival);
+
+  rule.add_report(3, {kRow, kFirst, kRival, 6, true});
+  EXPECT_THAT(list_versions(rule.compute_recovery()), ElementsAre(kFirst, kRival));
+  EXPECT_THAT(rule.compute_recovery().roll_forwards, IsEmpty());
+}
+
+TEST(RecoveryRule, InfersTheCommitOfABlindPutFromADeltaOnIt) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, kFirst, kFirst, 5, false});
+  rule.add_report(2, {kRow, kFirst, kSecond, 5, false});
+  EXPECT_THAT(list_versions(rule.compute_recovery()), ElementsAre(kFirst));
+  EXPECT_EQ(rule.compute_recovery().roll_forwards.at(kRow).version, kSecond);
+}
+
 TEST(RecoveryRule, PrefersTheLaterPrepareToTheHigherVersion) {
   RecoveryRule rule;
   rule.add_report(1, {kRow, 0, kRival, 6, false});

@@ -26,6 +26,31 @@ TEST_F(FollowerStateTest, ServesFromItsFirstLogUpdateUntilItRejoins) {
   EXPECT_FALSE(state_.is_serving());
 }
 
+TEST_F(FollowerStateTest, EndsEarlierEpochsWhenACommitAfterTheirSettlingIsStable) {
+  const auto apply_log = [&](Epoch settled_epoch, uint32_t commit_count, CommitIndex stable_index) {
+    const LogUpdate log{.commit_index = make_stamp(5, commit_count),
+                        .stable_index = stable_index,
+                        .settled_epoch = settled_epoch};
+    state_.apply_heartbeat({.epoch = 5, .log = log}, MemberState::kInSync);
+    return state_.has_ended_earlier_epochs();
+  };
+  EXPECT_FALSE(apply_log(5, 1, make_stamp(4, 9)));  // Another server may have closed rows.
+  EXPECT_FALSE(apply_log(5, 3, make_stamp(5, 2)));
+  EXPECT_FALSE(apply_log(5, 4, make_stamp(5, 3)));
+  EXPECT_TRUE(apply_log(5, 5, make_stamp(5, 4)));
+  state_.apply_fence(1, 5, /*has_rejoined=*/false);
+  EXPECT_FALSE(state_.has_ended_earlier_epochs());
+  EXPECT_FALSE(apply_log(4, 6, make_stamp(5, 6)));
+  EXPECT_FALSE(apply_log(4, 7, make_stamp(5, 7)));
+}
+
+TEST_F(FollowerStateTest, AbortsASettledEpochOnlyIfNoRowIsClosed) {
+  follow_leader(5, {.undecided_rows = {{.table = 1}}});
+  EXPECT_EQ(state_.get_aborted_epoch(), 0);
+  follow_leader(5);
+  EXPECT_EQ(state_.get_aborted_epoch(), 5);
+}
+
 TEST_F(FollowerStateTest, ClosesAllRowsFromAFenceUntilTheNextLogUpdate) {
   const RowKey row{.stripe = 1, .table = 1};
   follow_leader(5);
