@@ -53,8 +53,11 @@ WitnessSet TermConfirmer::find_usable_witnesses() const {
 
 void TermConfirmer::schedule_probe() {
   Duration time = get_repeat_time();
-  if (!requests_.empty() && requests_.back().sequence > last_probe_.sequence)
-    time = std::min(time, last_probe_.send_time + probe_interval_);
+  if (!requests_.empty() && requests_.back().sequence > last_probe_.sequence) {
+    // At most two probes per round trip. Most of the wait overlaps the reads.
+    const Duration interval = std::max(probe_interval_, open_probes_.empty() ? Duration{} : round_trip_ / 2);
+    time = std::min(time, last_probe_.send_time + interval);
+  }
   time == Duration::max() ? timer_->cancel() : timer_->set_deadline(time);
 }
 

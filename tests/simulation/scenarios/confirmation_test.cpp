@@ -254,6 +254,19 @@ TEST_F(Confirmation, ProbesTheTwoFastestWitnessesAndAllWhenOneIsLate) {
   EXPECT_LE(std::ranges::count(later_targets, targets.front()), 2);
 }
 
+TEST_F(Confirmation, SendsAtMostTwoProbesPerRoundTrip) {
+  for (const Node& witness : cluster_->witnesses)
+    cluster_->world.links.get_host(witness.get_name()).extra_delay = 2ms;
+  for (int count = 0; count < 40; ++count) read_row(kRow);
+  const std::vector<std::string> targets = record_probe_targets([&] {
+    std::vector<decltype(start_read({kRow}))> calls;
+    for (int count = 0; count < 100; ++count, run_for(200us)) calls.push_back(start_read({kRow}));
+    for (const auto& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  });
+  // 20 ms are at most 10 round trips, and a probe goes to two witnesses.
+  EXPECT_LE(targets.size(), (10 + 1) * 2 * 2);
+}
+
 // An earlier confirmation on the connection must not cover the next request.
 TEST_F(Confirmation, AWatermarkCoversOnlyTheRequestsBeforeItsProbe) {
   read_row(kRow, 1);
