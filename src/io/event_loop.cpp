@@ -11,10 +11,12 @@
 #include <atomic>
 #include <cerrno>
 #include <mutex>
+#include <optional>
 
 #include "common/check.h"
 #include "io/file_descriptor.h"
 #include "io/fork_guard.h"
+#include "io/host_load.h"
 #include "io/timer_queue.h"
 
 namespace batchstore {
@@ -53,6 +55,11 @@ class EpollLoop final : public EventLoop {
   uint64_t generate_random() override { return mix_bits(random_state_ += 0x9e3779b97f4a7c15ULL); }
 
   void defer_input_until(Duration deadline) override { input_deadline_ = deadline; }
+
+  bool is_host_busy() override {
+    if (!host_load_) host_load_.emplace("/proc/uptime", static_cast<unsigned>(sysconf(_SC_NPROCESSORS_ONLN)));
+    return host_load_->is_busy(get_time());
+  }
 
   std::unique_ptr<Timer> create_timer(Callback callback) override {
     return timers_.create_timer(std::move(callback));
@@ -211,6 +218,7 @@ class EpollLoop final : public EventLoop {
   FileDescriptor alarm_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)};
   Duration alarm_time_ = TimerQueue::kNever;
   Duration input_deadline_{};
+  std::optional<HostLoad> host_load_;
   uint64_t random_state_ = 0;
   TimerQueue timers_;
   TimerQueue flush_timers_;

@@ -1,7 +1,7 @@
 // Decides when a node reads its datagrams on periodic ticks instead of waking for each. It does so while many
 // peers send to it: they then share the wake-ups, whereas a few would only wait. The ticks are multiples of
 // the period on the wall clock, so that the replies of all servers reach a client together. See
-// journal/lookup-cpu-cost.md.
+// journal/lookup-waits.md.
 #pragma once
 
 #include <bitset>
@@ -13,13 +13,18 @@ namespace batchstore {
 
 class PollingSchedule {
  public:
-  // Ticks are used after a window of this many periods with at least as many different senders.
+  // Ticks begin once a window of kWindowPeriodCount periods has had kMinSenderCount different senders, and
+  // end after a window with fewer. That is less than one per period, because a tick also saves each sender
+  // the cost of a wake-up.
   static constexpr int kWindowPeriodCount = 32;
+  static constexpr size_t kMinSenderCount = 24;
 
-  // A `period` of zero disables the ticks. `wall_clock_offset` is the wall clock minus the caller's clock.
+  // A `period` of zero disables the ticks, but senders are still counted. `wall_clock_offset` is the wall
+  // clock minus the caller's clock.
   void set_period(Duration period, Duration wall_clock_offset) {
     period_ = period;
     wall_clock_offset_ = wall_clock_offset;
+    if (period != Duration{}) window_duration_ = kWindowPeriodCount * period;
   }
 
   // `sender_id` must be uniformly distributed.
@@ -28,23 +33,25 @@ class PollingSchedule {
   // Returns the last tick within `max_delay` from `now` or, without one, the next. Returns nullopt while
   // ticks are not in use.
   std::optional<Duration> find_tick(Duration now, Duration max_delay) {
-    if (period_ == Duration{}) return std::nullopt;
-    if (const Duration elapsed = now - window_start_; elapsed >= kWindowPeriodCount * period_) {
-      has_many_senders_ = static_cast<int64_t>(senders_.count()) >= elapsed / period_;
+    if (const Duration elapsed = now - window_start_; elapsed >= window_duration_) {
+      had_many_senders_ = has_many_senders() && elapsed < 2 * window_duration_;
       senders_.reset();
       window_start_ = now;
     }
-    if (!has_many_senders_) return std::nullopt;
+    if (period_ == Duration{} || !(had_many_senders_ || has_many_senders())) return std::nullopt;
     const Duration limit = now + std::max(max_delay, period_);
     return limit - (limit + wall_clock_offset_) % period_;
   }
 
  private:
+  bool has_many_senders() const { return senders_.count() >= kMinSenderCount; }
+
   Duration period_{};
   Duration wall_clock_offset_{};
+  Duration window_duration_{};
   Duration window_start_{};
   std::bitset<256> senders_;
-  bool has_many_senders_ = false;
+  bool had_many_senders_ = false;  // In the previous window.
 };
 
 }  // namespace batchstore

@@ -31,6 +31,8 @@ class Runtime {
   virtual std::unique_ptr<Timer> create_timer(Callback callback) = 0;
   // A hint that input may wait until `deadline` or the next timer, so that one wake-up does more work.
   virtual void defer_input_until(Duration /*deadline*/) {}
+  // Returns whether this host has lacked CPU time since the previous call.
+  virtual bool is_host_busy() { return false; }
   // Differs between processes, forked ones included. Not for secrets.
   virtual uint64_t generate_random() = 0;
 };

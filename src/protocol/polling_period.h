@@ -1,4 +1,4 @@
-// How long a busy server may leave a read in its socket. Clients allow for it before they hedge.
+// How long a server on a busy host may leave a read in its socket. Clients allow for it before they hedge.
 #pragma once
 
 #include "config/read_budget.h"
@@ -6,10 +6,9 @@
 
 namespace batchstore {
 
-// Is zero without a read budget. The bucket holds the tokens of at least two periods, so a late poll loses
-// none.
+// Is zero without a read budget. The last quarter of the bucket absorbs a late poll.
 inline Duration get_polling_period(const ReadBudget& budget) {
-  const uint32_t round_count = std::min(budget.token_burst, ReadBudget::kBurstQuanta) / 2;
+  const uint32_t round_count = std::min(budget.token_burst, ReadBudget::kBurstQuanta) * 3 / 4;
   return std::min(budget.round_duration * round_count, kMaxBatchDeferral);
 }
 

@@ -10,7 +10,7 @@ using std::chrono::milliseconds;
 class PollingScheduleTest : public testing::Test {
  protected:
   static constexpr Duration kPeriod = milliseconds(10);
-  static constexpr int kSenderCount = PollingSchedule::kWindowPeriodCount;
+  static constexpr int kSenderCount = PollingSchedule::kMinSenderCount;
   static constexpr Duration kWindow = PollingSchedule::kWindowPeriodCount * kPeriod;
 
   PollingScheduleTest() { schedule_.set_period(kPeriod, {}); }
@@ -37,6 +37,19 @@ TEST_F(PollingScheduleTest, TicksEndOneWindowAfterTheSenders) {
   EXPECT_EQ(schedule_.find_tick(kWindow, {}), kWindow + kPeriod);
   EXPECT_EQ(schedule_.find_tick(2 * kWindow - milliseconds(1), {}), 2 * kWindow);
   EXPECT_EQ(schedule_.find_tick(2 * kWindow, {}), std::nullopt);
+}
+
+TEST_F(PollingScheduleTest, TicksBeginWithinAWindow) {
+  record_senders(kSenderCount);
+  EXPECT_EQ(schedule_.find_tick(kPeriod, {}), 2 * kPeriod);
+}
+
+TEST_F(PollingScheduleTest, SendersCountWhileTicksAreDisabled) {
+  schedule_.set_period({}, {});
+  record_senders(kSenderCount);
+  EXPECT_EQ(schedule_.find_tick(kWindow, {}), std::nullopt);
+  schedule_.set_period(kPeriod, {});
+  EXPECT_EQ(schedule_.find_tick(kWindow, {}), kWindow + kPeriod);
 }
 
 TEST_F(PollingScheduleTest, TicksAreAlignedToTheWallClock) {
