@@ -109,7 +109,8 @@ TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   server.pause();
   const PendingCall read = start_read(list_first_rows(1000));
   // Lookups of different size classes have separate windows.
-  for (const size_t row_count : {200, 1000}) start_read(list_first_rows(row_count), /*client=*/1);
+  start_read(list_first_rows(200));
+  for (const size_t row_count : {50, 200, 1000}) start_read(list_first_rows(row_count), /*client=*/1);
   run_for(60ms);
   server.resume();
   EXPECT_EQ(measure_peak(read, [&] { return server.get_status().queued_reads; }), 4);
