@@ -1,12 +1,6 @@
 #include "server/repair/scrub_schedule.h"
 
 namespace batchstore {
-namespace {
-
-// A lag of up to this much is made up for at once, and a longer one over the rest of the pass.
-constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
-
-}  // namespace
 
 // A resumed pass first makes up for the scrubs whose position was not saved, and for the wait for its next
 // symbol. A new one starts at random, so that servers and tables are not in step.

@@ -11,6 +11,9 @@
 
 namespace batchstore {
 
+// A lag of up to this much is made up for at once, and a longer one over the rest of the pass.
+inline constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
+
 class ScrubSchedule {
  public:
   ScrubSchedule(const ServerContext& context, SymbolStore& store) : context_(context), store_(store) {}

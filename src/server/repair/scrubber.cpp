@@ -96,6 +96,14 @@ bool Scrubber::is_urgent_symbol_due() const {
          repairs_.count_blocking_repairs() < RepairQueue::kMaxBacklog;
 }
 
+// An update visits every table, and the schedule makes up for a delay of kMaxScrubLag.
+void Scrubber::update_schedule() {
+  const Duration now = context_.get_time();
+  if (timer_->is_set() && now < next_update_time_ && status_.corrupt_symbols == known_corrupt_count_) return;
+  next_update_time_ = now + kMaxScrubLag;
+  schedule_next_symbol();
+}
+
 void Scrubber::schedule_next_symbol() {
   if (const uint64_t new_count = status_.corrupt_symbols - known_corrupt_count_; new_count > 0) {
     known_corrupt_count_ += new_count;

@@ -15,7 +15,7 @@ class Scrubber {
            SymbolLoader& symbols, RepairQueue& repairs);
 
   // Call at each heartbeat, since the next symbol's due time moves when the store grows or damage is found.
-  void update_schedule() { schedule_next_symbol(); }
+  void update_schedule();
 
  private:
   struct GrantedScrub {
@@ -39,6 +39,7 @@ class Scrubber {
   RepairQueue& repairs_;
   std::unique_ptr<Timer> timer_;
   ScrubSchedule schedule_;
+  Duration next_update_time_{};
   std::optional<StripeKey> cursor_;          // Of the urgent symbols.
   size_t active_count_ = 0;                  // The scrubs that wait for a token or for the device.
   bool is_reading_ = false;                  // One of them is of an urgent symbol.
