@@ -50,6 +50,13 @@ bool OpensslAesGcm::transform_text(const AesGcmParameters& parameters, MutableBy
 }
 
 #ifdef __x86_64__
+struct AesGcm::ExpandedKey {
+  gcm_key_data expansion{};
+  std::array<uint8_t, 16> key{};
+};
+
+AesGcm::~AesGcm() = default;
+
 // Only the manager's table of functions for this CPU is used, so threads can share it.
 AesGcm::AesGcm() {
   if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul")) {
@@ -66,6 +73,8 @@ AesGcm::AesGcm() {
     return manager;
   }();
   functions_ = shared_manager;
+  last_key_ = std::make_unique<ExpandedKey>();
+  functions_->gcm128_pre(last_key_->key.data(), &last_key_->expansion);
 }
 
 AesGcmTag AesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) {
@@ -77,15 +86,17 @@ bool AesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text,
   return crypto_verify_16(transform_text(parameters, text, false).data(), tag.data()) == 0;
 }
 
-AesGcmTag AesGcm::transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) const {
+AesGcmTag AesGcm::transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) {
   const auto& [key, nonce, associated_data] = parameters;
-  gcm_key_data expanded_key;
   gcm_context_data context;
   AesGcmTag tag{};
   auto* data = reinterpret_cast<uint8_t*>(text.data());
-  functions_->gcm128_pre(key.data(), &expanded_key);
+  if (crypto_verify_16(key.data(), last_key_->key.data()) != 0) {
+    std::ranges::copy(key, last_key_->key.begin());
+    functions_->gcm128_pre(key.data(), &last_key_->expansion);
+  }
   (encrypts ? functions_->gcm128_enc : functions_->gcm128_dec)(
-      &expanded_key, &context, data, data, text.size(), nonce.data(),
+      &last_key_->expansion, &context, data, data, text.size(), nonce.data(),
       reinterpret_cast<const uint8_t*>(associated_data.data()), associated_data.size(), tag.data(),
       tag.size());
   return tag;

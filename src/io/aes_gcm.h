@@ -1,10 +1,11 @@
-// AES-128-GCM in place, with a key per call: expanding a key costs less than the cache misses on a stored
-// one.
+// AES-128-GCM in place, with a key per call: expanding a key costs less than the cache misses on one that is
+// stored per peer.
 #pragma once
 
 #include <openssl/types.h>
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "common/types.h"
@@ -44,14 +45,18 @@ class OpensslAesGcm {
 class AesGcm {
  public:
   AesGcm();
+  ~AesGcm();
 
   AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text);
   [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag);
 
  private:
-  AesGcmTag transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) const;
+  struct ExpandedKey;
+
+  AesGcmTag transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts);
 
   const IMB_MGR* functions_ = nullptr;
+  std::unique_ptr<ExpandedKey> last_key_;  // Consecutive packets of a stream share it.
   std::optional<OpensslAesGcm> fallback_;
 };
 #else

@@ -22,6 +22,8 @@ struct Connection::Setup {
   std::string address;  // Of an outgoing connection, for error messages.
   std::unique_ptr<Timer> timeout_timer;
   Duration connect_time{};
+  Duration accept_time{};  // When the peer's host had accepted an outgoing connection.
+  Callback on_open;
   bool is_step_pending = false;
 };
 
@@ -40,6 +42,15 @@ void Connection::start_outgoing(absl::StatusOr<FileDescriptor> socket) {
   if (!socket.ok()) return report_failure(socket.status());
   setup_->connect_time = context_.loop.get_time();
   attach_socket(*std::move(socket), EPOLLOUT);
+}
+
+void Connection::set_open_callback(Callback callback) {
+  if (setup_) setup_->on_open = std::move(callback);
+}
+
+Duration Connection::get_handshake_duration() const {
+  return state_ == State::kAuthenticating ? context_.loop.get_time() - setup_->accept_time
+                                          : handshake_duration_;
 }
 
 void Connection::start_accepted(FileDescriptor socket, SentByteCounter sent_bytes) {
@@ -88,7 +99,7 @@ void Connection::send_hello() {
     return report_failure(make_socket_error("cannot connect", static_cast<int>(error_number)));
   }
   state_ = State::kAuthenticating;
-  context_.shared.last_connect_duration = context_.loop.get_time() - setup_->connect_time;
+  setup_->accept_time = context_.loop.get_time();
   start_handshake_step({});
 }
 
@@ -174,6 +185,11 @@ void Connection::finish_handshake_step(const HandshakeStep& step) {
   if (!step.keys) return;
   context_.datagrams.add_channel(
       {id_, &handler_, socket_.get(), peer_role_, is_accepted_, stream_->is_encrypted()}, *step.keys);
+  if (!is_accepted_) {
+    handshake_duration_ = get_handshake_duration();
+    context_.shared.last_handshake_duration = context_.loop.get_time() - setup_->connect_time;
+  }
+  Callback on_open = std::move(setup_->on_open);
   setup_.reset();
   state_ = State::kOpen;
   if (!step.ticket.empty()) append_renewal_frame(step.ticket);
@@ -183,6 +199,7 @@ void Connection::finish_handshake_step(const HandshakeStep& step) {
   const auto is_valid = [&](CredentialId id) { return key_ring->accepts_credential(id); };
   is_accepted_ ? check_credential(is_valid) : renew_credential(*key_ring);
   if (is_prioritized_) prioritize_input();
+  if (on_open && !is_closed()) on_open();
   decrypt_input(step.unused_input);
 }
 

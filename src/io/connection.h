@@ -27,8 +27,9 @@ using SentByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 struct SharedNetworkState {
   const TcpOptions options;
   KeyStore keys;
-  std::atomic<size_t> client_count = 0;           // Against TcpOptions::max_client_connections.
-  std::atomic<Duration> last_connect_duration{};  // Of a TCP handshake, which is one round trip.
+  std::atomic<size_t> client_count = 0;  // Against TcpOptions::max_client_connections.
+  // Of the last outgoing connection or session. It reflects the round trip, and the load of both ends.
+  std::atomic<Duration> last_handshake_duration{};
 };
 
 // What the connections of one thread share.
@@ -46,7 +47,7 @@ struct ConnectionContext {
   ChunkPool pool;
   ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
   ChunkPointer plaintext_buffer = pool.allocate_chunk(kPlaintextBufferBytes);
-  DatagramChannels datagrams{loop, read_buffer->get_data(), options.max_packet_bytes};
+  DatagramChannels datagrams{loop, read_buffer->get_data(), options};
   Resolver resolver{loop};
   HandshakeThread handshakes{loop};
   size_t buffered_input_bytes = 0;
@@ -65,6 +66,8 @@ class Connection final : private DescriptorHandler {
   // An outgoing connection starts with prepare_outgoing, and gets its socket later.
   void prepare_outgoing(const std::string& address, SentByteCounter sent_bytes);
   void start_outgoing(absl::StatusOr<FileDescriptor> socket);
+  // `callback` runs once the peer is authenticated.
+  void set_open_callback(Callback callback);
   // With a `sent_bytes` counter, the handler is taken to know the connection before its first frame.
   void start_accepted(FileDescriptor socket, SentByteCounter sent_bytes);
 
@@ -85,6 +88,8 @@ class Connection final : private DescriptorHandler {
   void abort_connection(const absl::Status& cause);
   void close_socket();
 
+  // Has the contract of Network::get_handshake_duration.
+  Duration get_handshake_duration() const;
   NetworkHandler& get_handler() const { return handler_; }
   size_t get_queued_bytes() const { return output_.size(); }
   size_t get_buffered_input_bytes() const { return is_closed() ? 0 : reader_.get_buffered_bytes(); }
@@ -131,6 +136,7 @@ class Connection final : private DescriptorHandler {
   OutputQueue output_;
   std::shared_ptr<Setup> setup_;  // Null once authenticated. Its expiry cancels a handshake step.
   SentByteCounter sent_bytes_;
+  Duration handshake_duration_{};  // Once it has ended.
 };
 
 // Whether this end waives encryption towards `peer`.

@@ -9,17 +9,21 @@ namespace batchstore {
 namespace {
 
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
+constexpr size_t kBufferBytesPerPayloadByte = 2;
+// Up to this many sockets are opened to give each session stream that window.
+constexpr size_t kPreferredSocketCount = 4;
+constexpr size_t kPreferredWindowBytes = size_t{512} << 10U;
+
 size_t get_reserved_bytes(const DatagramPath& path) {
-  return 2 * std::max(get_datagram_bytes(path.packet_bytes), kDatagramWindowBytes);
+  return kBufferBytesPerPayloadByte * std::max(get_datagram_bytes(path.packet_bytes), kDatagramWindowBytes);
 }
 
 }  // namespace
 
 absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_t port) {
-  BATCHSTORE_ASSIGN_OR_RETURN(
-      std::vector<FileDescriptor> descriptors,
-      open_steered_datagram_sockets(address, port, DatagramHeader::kHandshakeQueue + 1,
-                                    DatagramHeader::kUrgencyOffset));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<FileDescriptor> descriptors,
+                              open_steered_datagram_sockets(address, port, DatagramHeader::kStreamQueue + 1,
+                                                            DatagramHeader::kUrgencyOffset));
   for (size_t index = 0; index < descriptors.size(); ++index) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
     BATCHSTORE_RETURN_IF_ERROR(
@@ -94,7 +98,55 @@ uint32_t DatagramChannels::count_idle_period(ConnectionId id) {
   Channel* channel = find_channel(id);
   if (channel == nullptr) return UINT32_MAX;
   channels_.erase(std::exchange(channel->replaced_id, 0));  // Moves no other channel.
+  if (channel->stream && channel->stream->has_unacknowledged_data()) channel->idle_period_count = 0;
   return ++channel->idle_period_count;
+}
+
+SessionStream* DatagramChannels::find_stream(ConnectionId id) {
+  const Channel* channel = find_channel(id);
+  return channel == nullptr ? nullptr : channel->stream.get();
+}
+
+SessionStream* DatagramChannels::open_stream(ConnectionId id) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr) return nullptr;
+  if (!channel->stream) create_stream(*channel, *channel->path.socket);
+  return channel->stream.get();
+}
+
+void DatagramChannels::create_stream(Channel& channel, DatagramSocket& socket) {
+  const Endpoint& endpoint = channel.endpoint;
+  const ConnectionId id = endpoint.id;
+  const uint64_t incoming_id = get_reverse_channel_id(channel.outgoing_id);
+  channel.stream = streams_.create_stream({
+      .id = endpoint.is_accepted ? id | kSessionStreamFlag : id,
+      .handler = endpoint.handler,
+      .peer_role = endpoint.peer_role,
+      .is_accepted = endpoint.is_accepted,
+      .path = {&socket, channel.path.peer, channel.path.packet_bytes},
+      .outgoing_channel_id = channel.outgoing_id,
+      .cipher = endpoint.is_encrypted ? cipher_.get() : nullptr,
+      .incoming_key = channel.incoming_key,
+      .outgoing_key = channel.outgoing_key,
+      .on_failure =
+          [this, id, is_accepted = endpoint.is_accepted](const absl::Status& cause) {
+            send_reset(id);
+            (is_accepted ? acceptor_ : initiator_)->on_session_lost(id, cause);
+          },
+      .on_stall_change =
+          [this, id, incoming_id](bool is_stalled) {
+            if (SessionHandler* handler = find_session_handler(incoming_id))
+              handler->on_stall_change(id, is_stalled);
+          },
+  });
+}
+
+// Returns null unless the channel is the current session of its connection.
+DatagramChannels::SessionHandler* DatagramChannels::find_session_handler(uint64_t incoming_id) {
+  const auto entry = channels_.find(incoming_id);
+  if (entry == channels_.end() || entry->second.endpoint.stream_socket >= 0 || entry->second.is_replaced)
+    return nullptr;
+  return entry->second.endpoint.is_accepted ? acceptor_ : initiator_;
 }
 
 // A listening node's sockets are shared with all clients, so there the sender chooses Urgency::kControl.
@@ -144,7 +196,7 @@ void DatagramChannels::send_probe(Channel& channel) {
   if (channel.path.socket == nullptr) {
     const std::optional<NetworkPath> route = get_network_path(channel.endpoint.stream_socket);
     if (!route) return;
-    set_path(channel, reserve_path(*route));
+    set_path(channel, reserve_path(*route, false));
     if (channel.is_prioritized) prioritize_connection(channel.endpoint.id);
   }
   if (channel.path.socket != nullptr) send_padding(channel);
@@ -163,32 +215,49 @@ void DatagramChannels::send_padding(Channel& channel) {
 }
 
 uint16_t DatagramChannels::get_packet_bytes(const NetworkPath& route) const {
-  return static_cast<uint16_t>(std::min(route.max_datagram_bytes, max_packet_bytes_));
+  return static_cast<uint16_t>(std::min(route.max_datagram_bytes, options_.max_packet_bytes));
 }
 
-DatagramPath DatagramChannels::reserve_path(const NetworkPath& route) {
+DatagramPath DatagramChannels::reserve_path(const NetworkPath& route, bool is_session) {
   DatagramPath path{nullptr, route.peer, get_packet_bytes(route)};
   const size_t buffer_bytes = get_reserved_bytes(path);
-  auto outgoing = std::ranges::find_if(outgoing_sockets_, [&](const OutgoingSocket& candidate) {
-    return candidate.unreserved_bytes >= buffer_bytes && is_same_host(candidate.address, route.local);
-  });
-  if (outgoing == outgoing_sockets_.end()) {
+  OutgoingSocket* outgoing = nullptr;
+  for (OutgoingSocket& candidate : outgoing_sockets_) {
+    if (candidate.reserved_bytes + buffer_bytes <= candidate.buffer_bytes &&
+        is_same_host(candidate.address, route.local) &&
+        (outgoing == nullptr || candidate.channel_count < outgoing->channel_count))
+      outgoing = &candidate;
+  }
+  if (outgoing == nullptr || (is_session && outgoing_sockets_.size() < kPreferredSocketCount &&
+                              outgoing->socket->get_peer_window_bytes() <= kPreferredWindowBytes)) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
     const ForkGuard guard;  // Until the loop watches the socket.
     absl::StatusOr<FileDescriptor> descriptor = open_datagram_socket(route.local);
-    if (!descriptor.ok() || !socket->start_receiving(*std::move(descriptor), 0).ok()) return path;
-    const size_t total_bytes = std::max(socket->get_receive_buffer_bytes(), buffer_bytes);
-    outgoing = outgoing_sockets_.insert(outgoing, {std::move(socket), route.local, total_bytes});
+    if (descriptor.ok() && socket->start_receiving(*std::move(descriptor), 0).ok()) {
+      const size_t total_bytes = std::max(socket->get_receive_buffer_bytes(), buffer_bytes);
+      outgoing = &outgoing_sockets_.emplace_back(OutgoingSocket{std::move(socket), route.local, total_bytes});
+    }
   }
-  outgoing->unreserved_bytes -= buffer_bytes;
+  if (outgoing == nullptr) return path;
+  outgoing->reserved_bytes += buffer_bytes;
+  ++outgoing->channel_count;
+  update_peer_window(*outgoing);
   path.socket = outgoing->socket.get();
   return path;
 }
 
 void DatagramChannels::release_path(const DatagramPath& path) {
   for (OutgoingSocket& outgoing : outgoing_sockets_) {
-    if (outgoing.socket.get() == path.socket) outgoing.unreserved_bytes += get_reserved_bytes(path);
+    if (outgoing.socket.get() != path.socket) continue;
+    outgoing.reserved_bytes -= get_reserved_bytes(path);
+    --outgoing.channel_count;
+    update_peer_window(outgoing);
   }
+}
+
+void DatagramChannels::update_peer_window(const OutgoingSocket& outgoing) {
+  outgoing.socket->set_peer_window_bytes(outgoing.buffer_bytes / kBufferBytesPerPayloadByte /
+                                         std::max<size_t>(outgoing.channel_count, 1));
 }
 
 bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency) {
@@ -256,11 +325,9 @@ void DatagramChannels::on_undeliverable_packet(DatagramSocket& socket, Bytes pac
 
 // As with a reset of TCP, the only proof is a number that is unknown off the path.
 void DatagramChannels::report_lost_session(uint64_t outgoing_id, const absl::Status& cause) {
-  const auto entry = channels_.find(get_reverse_channel_id(outgoing_id));
-  if (entry == channels_.end()) return;
-  const Endpoint& endpoint = entry->second.endpoint;
-  if (endpoint.stream_socket >= 0 || entry->second.is_replaced) return;
-  (endpoint.is_accepted ? acceptor_ : initiator_)->on_session_lost(endpoint.id, cause);
+  const uint64_t incoming_id = get_reverse_channel_id(outgoing_id);
+  if (SessionHandler* handler = find_session_handler(incoming_id))
+    handler->on_session_lost(channels_.at(incoming_id).endpoint.id, cause);
 }
 
 // Anyone can send to the port, so whatever is forged or replayed is dropped without an answer.
@@ -279,6 +346,8 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
   }
   Channel& channel = entry->second;
   MutableBytes body = packet.subspan(DatagramHeader::kEncodedBytes);
+  if ((header.counter & DatagramHeader::kStreamFlag) != 0)
+    return receive_stream_packet(channel, socket, header, body);
   ChunkPointer joined_segments;
   if (header.segment_count != 1 || header.segment_index != 0) {
     joined_segments = channel.assembler.add_segment(header, body, pool_);
@@ -298,6 +367,15 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
   if (channel.endpoint.is_accepted && channel.endpoint.peer_role != Role::kNode)
     schedule_.record_sender(header.channel_id);
   first_frame_size == 0 ? handle_probe(channel, socket, source) : deliver_frames(channel, body);
+}
+
+void DatagramChannels::receive_stream_packet(Channel& channel, DatagramSocket& socket,
+                                             const DatagramHeader& header, MutableBytes body) {
+  if (channel.endpoint.stream_socket >= 0) return;
+  if (!channel.stream) create_stream(channel, socket);
+  if (!channel.stream->open_packet(header, body)) return;
+  channel.idle_period_count = 0;
+  channel.stream->receive_packet(header, body);
 }
 
 void DatagramChannels::deliver_frames(Channel& channel, Bytes body) {

@@ -9,6 +9,8 @@
 #include "io/datagram_socket.h"
 #include "io/replay_window.h"
 #include "io/session_handshake.h"
+#include "io/session_stream.h"
+#include "io/tcp_network.h"
 #include "io/tls_session.h"
 
 namespace batchstore {
@@ -16,11 +18,8 @@ namespace batchstore {
 // Between the attempts to use a path that has lost datagrams.
 inline constexpr Backoff kPathProbeBackoff{std::chrono::seconds(2), std::chrono::seconds(64)};
 
-struct DatagramPath {
-  DatagramSocket* socket = nullptr;
-  IpAddress peer{};
-  uint16_t packet_bytes = 0;  // The largest UDP payload.
-};
+// The handler of an accepted session sees its stream under the session's id with this bit.
+inline constexpr ConnectionId kSessionStreamFlag = ConnectionId{1} << 53U;
 
 class DatagramChannels final : private DatagramSocket::Receiver {
  public:
@@ -42,11 +41,13 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     virtual void on_handshake_packet(DatagramSocket& socket, const IpAddress& source,
                                      const HandshakeHeader& header, Bytes packet) = 0;
     virtual void on_session_lost(ConnectionId id, const absl::Status& cause) = 0;
+    // The session's stream has had no acknowledgement for TcpOptions::stall_timeout, or has one again.
+    virtual void on_stall_change(ConnectionId /*id*/, bool /*is_stalled*/) {}
   };
 
-  // See DatagramSocket for `read_buffer`, and TcpOptions for `max_packet_bytes`.
-  DatagramChannels(EventLoop& loop, std::byte* read_buffer, uint32_t max_packet_bytes)
-      : loop_(loop), read_buffer_(read_buffer), max_packet_bytes_(max_packet_bytes) {}
+  // See DatagramSocket for `read_buffer`. `options` must outlive this object.
+  DatagramChannels(EventLoop& loop, std::byte* read_buffer, const TcpOptions& options)
+      : loop_(loop), read_buffer_(read_buffer), options_(options) {}
 
   absl::Status start_listening(const IpAddress& address, uint16_t port);
   void add_channel(const Endpoint& endpoint, const ExportedKeys& keys);
@@ -59,14 +60,18 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   void set_session_initiator(SessionHandler& handler) { initiator_ = &handler; }
   uint16_t get_packet_bytes(const NetworkPath& route) const;
   // Channels share a socket only as far as its receive buffer holds a full window for each of them. The
-  // result has no socket if none can be opened.
-  DatagramPath reserve_path(const NetworkPath& route);
+  // result has no socket if none can be opened. A few more sockets widen the windows of session streams.
+  DatagramPath reserve_path(const NetworkPath& route, bool is_session);
   void release_path(const DatagramPath& path);
   // If the connection has a session already, that one still receives until the next count_idle_period.
   void add_session(Endpoint endpoint, const SessionKeys& keys, DatagramPath path);
   // Tells the peer that the session has ended.
   void send_reset(ConnectionId id);
+  // Returns whether a datagram has, as opposed to the stream.
   bool has_delivered_frame(ConnectionId id);
+  // Both return null if the connection has no session, and the first also if that has no stream yet.
+  SessionStream* find_stream(ConnectionId id);
+  SessionStream* open_stream(ConnectionId id);
   // Returns the number of calls since the session last received a datagram, this one included.
   uint32_t count_idle_period(ConnectionId id);
 
@@ -97,17 +102,25 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     uint32_t probe_count = 0;  // Recent probes and suspensions.
     uint64_t replaced_id = 0;  // The incoming id of the connection's previous session.
     SegmentAssembler assembler;
+    SessionStreamPointer stream;  // Null until its first packet.
   };
 
   struct OutgoingSocket {
     std::unique_ptr<DatagramSocket> socket;
     IpAddress address{};
-    size_t unreserved_bytes = 0;  // Of its receive buffer.
+    size_t buffer_bytes = 0;
+    size_t reserved_bytes = 0;
+    size_t channel_count = 0;
   };
 
   Channel* find_channel(ConnectionId id);
   Channel* insert_channel(const Endpoint& endpoint, const DatagramSecret& incoming,
                           const DatagramSecret& outgoing);
+  void create_stream(Channel& channel, DatagramSocket& socket);
+  SessionHandler* find_session_handler(uint64_t incoming_id);
+  void receive_stream_packet(Channel& channel, DatagramSocket& socket, const DatagramHeader& header,
+                             MutableBytes body);
+  static void update_peer_window(const OutgoingSocket& outgoing);
   static void set_path(Channel& channel, const DatagramPath& path);
   void send_probe(Channel& channel);
   void send_padding(Channel& channel);
@@ -126,12 +139,13 @@ class DatagramChannels final : private DatagramSocket::Receiver {
 
   EventLoop& loop_;
   std::byte* read_buffer_;
-  const uint32_t max_packet_bytes_;
+  const TcpOptions& options_;
   SessionHandler* acceptor_ = nullptr;
   SessionHandler* initiator_ = nullptr;
   std::unique_ptr<AesGcm> cipher_;  // Null until a channel is encrypted.
   ChunkPool pool_;
   ChunkPointer outgoing_body_ = pool_.allocate_chunk(DatagramSocket::kMaxDatagramBytes);
+  SessionStreams streams_{loop_, options_};
   absl::flat_hash_map<uint64_t, Channel> channels_;  // By the incoming channel id.
   absl::flat_hash_map<ConnectionId, uint64_t> incoming_ids_;
   Channel* last_channel_ = nullptr;  // Saves the lookups for a reply. Null once channels_ has changed.

@@ -20,8 +20,11 @@ struct DatagramSecret {
 struct DatagramHeader {
   static constexpr size_t kEncodedBytes = 21;
   static constexpr uint32_t kUrgencyOffset = 8;
-  // The byte at kUrgencyOffset selects one socket of a listening node: an Urgency, or this.
+  // The byte at kUrgencyOffset selects one socket of a listening node: an Urgency, or one of these.
   static constexpr uint8_t kHandshakeQueue = 4;
+  static constexpr uint8_t kStreamQueue = 5;
+  // Marks the counters of a session stream, which thus has keys and a replay window of its own.
+  static constexpr uint64_t kStreamFlag = uint64_t{1} << 63U;
   static constexpr size_t kMaxSegmentCount = 10;
 
   size_t get_segment_stride() const { return (body_size + segment_count - 1) / segment_count; }

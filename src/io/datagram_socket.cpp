@@ -17,6 +17,8 @@ namespace {
 
 constexpr size_t kMaxDatagramsPerTurn = 128;
 constexpr size_t kMaxHandshakesPerTurn = 16;  // One without a ticket takes a key exchange.
+// Linux doubles it. Heartbeats may queue behind that much in the network card.
+constexpr int kStreamSendBufferBytes = 256 << 10;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
@@ -41,6 +43,8 @@ absl::Status DatagramSocket::start_receiving(FileDescriptor socket, uint8_t queu
   socket_ = std::move(socket);
   max_datagrams_per_turn_ =
       queue == DatagramHeader::kHandshakeQueue ? kMaxHandshakesPerTurn : kMaxDatagramsPerTurn;
+  if (queue == DatagramHeader::kStreamQueue)
+    setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kStreamSendBufferBytes, sizeof kStreamSendBufferBytes);
   if (Urgency{queue} == Urgency::kDeferrable) polling_.emplace(kMaxDatagramDeferral);
   if (Urgency{queue} == Urgency::kBatched) polling_.emplace(kMaxBatchDeferral);
   if (Urgency{queue} == Urgency::kControl) prioritize_input();

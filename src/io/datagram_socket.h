@@ -39,10 +39,14 @@ class DatagramSocket final : private DescriptorHandler {
   void prioritize_input() { loop_.prioritize_descriptor(socket_.get(), *this); }
   bool try_send_packet(const IpAddress& destination, Bytes packet);
   // Unless `packet_bytes` is 0, the kernel or the network card splits `pieces` into packets of that size.
-  // Returns false if the kernel refuses them: its send buffer is full, or the path's MTU too small.
+  // Returns false, with errno set, if the kernel refuses them: its send buffer is full, or the path's MTU too
+  // small.
   bool try_send_packets(const IpAddress& destination, std::span<iovec> pieces, uint16_t packet_bytes);
   // Includes the kernel's overhead.
   size_t get_receive_buffer_bytes() const;
+  // The payload that the receive buffer holds from each of the socket's peers at once. Its owner sets it.
+  size_t get_peer_window_bytes() const { return peer_window_bytes_; }
+  void set_peer_window_bytes(size_t size) { peer_window_bytes_ = size; }
 
  private:
   void on_ready(uint32_t events) override;
@@ -57,10 +61,17 @@ class DatagramSocket final : private DescriptorHandler {
   Receiver& receiver_;
   FileDescriptor socket_;
   size_t max_datagrams_per_turn_ = 0;
+  size_t peer_window_bytes_ = 0;
   bool is_polling_ = false;
   PollingSchedule* schedule_ = nullptr;
   std::optional<PollingPolicy> polling_;  // Set if the datagrams are deferrable.
   std::unique_ptr<Timer> poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
+};
+
+struct DatagramPath {
+  DatagramSocket* socket = nullptr;
+  IpAddress peer{};
+  uint16_t packet_bytes = 0;  // The largest UDP payload.
 };
 
 }  // namespace batchstore

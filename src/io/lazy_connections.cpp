@@ -1,12 +1,18 @@
 #include "io/lazy_connections.h"
 
+#include <cstring>
+
+#include "common/check.h"
 #include "io/backoff.h"
 
 namespace batchstore {
 namespace {
 
 // Once UDP is known to pass, a late welcome means loss or load, and a TLS handshake would add to the load.
-constexpr uint32_t kMaxHelloCount = 4;
+constexpr uint32_t kHelloCountBeforeTest = 4;
+constexpr Duration kMaxHelloTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxTestInterval = std::chrono::seconds(4);
+constexpr size_t kTestsPerBlockedPath = 8;
 constexpr uint32_t kInitiatorIdlePeriodCount = 2;
 // Assumed until the address is resolved.
 constexpr uint16_t kEthernetPacketBytes = 1500 - kPacketHeaderBytes;
@@ -19,9 +25,12 @@ struct LazyConnections::Handshake {
     Urgency urgency = Urgency::kImmediate;
   };
 
-  bool holds_datagrams = false;
+  bool holds_datagrams = false;  // And the frames of the session stream.
   std::vector<HeldDatagram> held_datagrams;
   size_t held_bytes = 0;
+  std::vector<Buffer> held_frames;
+  size_t held_frame_bytes = 0;
+  Duration start_time{};
   std::optional<SessionHello> hello;  // Once the address is resolved. A late welcome still counts.
   uint32_t hello_count = 0;
   std::unique_ptr<Timer> timer;
@@ -44,6 +53,8 @@ class LazyConnections::Entry final : public NetworkHandler {
   const std::string address;
   NetworkHandler& handler;
   ConnectionId stream = 0;
+  ConnectionId test_stream = 0;          // A stream whose only purpose is to test the path.
+  bool is_suspected = false;             // The session is silent, and the cause not yet known.
   DatagramPath path;                     // Has a socket while it is reserved.
   CredentialId credential_id = 0;        // Of the session; 0 without one.
   std::unique_ptr<Handshake> handshake;  // Null if none is unanswered.
@@ -54,8 +65,12 @@ class LazyConnections::Entry final : public NetworkHandler {
   LazyConnections& owner_;
 };
 
-LazyConnections::LazyConnections(ConnectionContext& context, Network& network, ConnectionId last_id)
-    : context_(context), network_(network), last_id_(last_id) {
+LazyConnections::LazyConnections(ConnectionContext& context, Network& network, ConnectionId last_id,
+                                 TestStreamOpener open_test_stream)
+    : context_(context),
+      network_(network),
+      last_id_(last_id),
+      open_test_stream_(std::move(open_test_stream)) {
   channels_.set_session_initiator(*this);
 }
 
@@ -70,13 +85,15 @@ LazyConnections::Entry* LazyConnections::find_entry(ConnectionId id) const {
 
 ConnectionId LazyConnections::add_connection(const std::string& address, NetworkHandler& handler) {
   const ConnectionId id = ++last_id_;
-  start_handshake(*(entries_[id] = std::make_unique<Entry>(*this, id, address, handler)), true);
+  Entry& entry = *(entries_[id] = std::make_unique<Entry>(*this, id, address, handler));
+  blocked_addresses_.erase(address) == 0 ? start_handshake(entry, true) : postpone_handshake(entry);
   return id;
 }
 
 void LazyConnections::close_connection(ConnectionId id) {
   const auto node = entries_.extract(id);
   if (node.empty()) return;
+  clear_suspicion(*node.mapped());
   network_.close(node.mapped()->stream);
   channels_.send_reset(id);
   channels_.remove_channel(id);
@@ -93,13 +110,26 @@ void LazyConnections::report_failure(const Entry& entry, const absl::Status& cau
 ConnectionId LazyConnections::open_stream(ConnectionId id) {
   Entry* entry = find_entry(id);
   if (entry == nullptr) return 0;
+  if (entry->stream == 0) entry->stream = std::exchange(entry->test_stream, 0);
   if (entry->stream == 0) entry->stream = network_.connect(entry->address, *entry);
   return entry->stream;
 }
 
+std::byte* LazyConnections::append_session_frame(ConnectionId id, size_t size) {
+  Entry* entry = find_entry(id);
+  if (entry == nullptr) return nullptr;
+  if (SessionStream* stream = channels_.open_stream(id)) return stream->append_frame(size);
+  if (get_datagram_capacity(id) == 0 ||
+      entry->handshake->held_frame_bytes + size > context_.options.max_queued_bytes)
+    return network_.append_frame(id, size);
+  entry->handshake->held_frame_bytes += size;
+  return entry->handshake->held_frames.emplace_back(size).data();
+}
+
 ConnectionId LazyConnections::find_stream(ConnectionId id) const {
   const Entry* entry = find_entry(id);
-  return entry == nullptr ? 0 : entry->stream;
+  if (entry == nullptr) return 0;
+  return entry->stream != 0 ? entry->stream : entry->test_stream;
 }
 
 size_t LazyConnections::get_datagram_capacity(ConnectionId id) {
@@ -129,7 +159,7 @@ bool LazyConnections::try_send_datagram(ConnectionId id, std::span<const SplitFr
 void LazyConnections::start_handshake(Entry& entry, bool holds_datagrams) {
   entry.next_handshake_time = Duration::max();
   entry.handshake = std::make_unique<Handshake>();
-  entry.handshake->holds_datagrams = holds_datagrams && (has_received_welcome_ || !has_timed_out_);
+  entry.handshake->holds_datagrams = holds_datagrams && (has_received_welcome_ || !has_found_blocked_path_);
   const absl::StatusOr<HostAndPort> parsed = parse_address(entry.address);
   if (!parsed.ok()) return fall_back_to_stream(entry);
   context_.resolver.find_address(parsed->host, [this, id = entry.id,
@@ -145,7 +175,7 @@ void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
   const std::optional<NetworkPath> route = context_.resolver.find_path(address);
   if (!route) return fall_back_to_stream(entry);
   channels_.release_path(entry.path);
-  entry.path = channels_.reserve_path(*route);
+  entry.path = channels_.reserve_path(*route, true);
   if (entry.path.socket == nullptr) return fall_back_to_stream(entry);
   const TcpOptions& options = context_.options;
   const std::shared_ptr<const KeyRing> key_ring = context_.shared.keys.get_key_ring();
@@ -155,7 +185,13 @@ void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
                                        allows_cleartext(options.encryption, address)},
                           is_loopback(address) ? 0 : get_probe_bytes(entry.path.packet_bytes));
   handshake.timer = context_.loop.create_timer([this, &entry] { handle_hello_timeout(entry); });
+  handshake.start_time = context_.loop.get_time();
   send_hello(entry);
+}
+
+Duration LazyConnections::get_hello_timeout() const {
+  return context_.options.hello_timeout +
+         std::min(context_.shared.last_handshake_duration.load(), kMaxHelloTimeout);
 }
 
 void LazyConnections::send_hello(Entry& entry) {
@@ -163,14 +199,67 @@ void LazyConnections::send_hello(Entry& entry) {
   if (!entry.path.socket->try_send_packet(entry.path.peer, handshake.hello->get_packet())) {
     return fall_back_to_stream(entry);
   }
-  const Duration timeout = context_.options.hello_timeout + 2 * context_.shared.last_connect_duration.load();
-  handshake.timer->set_deadline(context_.loop.get_time() + timeout * (1U << handshake.hello_count++));
+  const Duration timeout = get_hello_timeout();
+  const Backoff backoff{2 * timeout, 2 * std::max(timeout, kMaxHelloTimeout)};
+  handshake.timer->set_deadline(context_.loop.get_time() +
+                                backoff.draw_delay(context_.loop, handshake.hello_count++));
 }
 
 void LazyConnections::handle_hello_timeout(Entry& entry) {
-  has_timed_out_ = true;
-  const bool should_repeat = has_received_welcome_ && entry.handshake->hello_count < kMaxHelloCount;
-  should_repeat ? send_hello(entry) : fall_back_to_stream(entry);
+  if (!has_received_welcome_ || entry.handshake->hello_count >= kHelloCountBeforeTest) {
+    // A stream that exists costs no further handshake.
+    if (!entry.handshake->holds_datagrams || entry.stream != 0) return fall_back_to_stream(entry);
+    suspect_path(entry);
+  }
+  send_hello(entry);
+}
+
+void LazyConnections::suspect_path(Entry& entry) {
+  if (std::exchange(entry.is_suspected, true)) return;
+  suspected_ids_.push_back(entry.id);
+  if (!test_timer_->is_set()) test_timer_->set_deadline(next_test_time_);
+}
+
+void LazyConnections::clear_suspicion(Entry& entry) {
+  if (std::exchange(entry.is_suspected, false)) std::erase(suspected_ids_, entry.id);
+  if (entry.test_stream != 0) network_.close(std::exchange(entry.test_stream, 0));
+}
+
+// The interval doubles with each test that is unfinished or was unnecessary.
+void LazyConnections::test_next_path() {
+  if (suspected_ids_.empty()) return;
+  const Duration now = context_.loop.get_time();
+  if (now > next_test_time_ + kMaxTestInterval) test_count_ = 0;
+  next_test_time_ =
+      now + Backoff{2 * get_hello_timeout(), kMaxTestInterval}.draw_delay(context_.loop, test_count_++);
+  test_timer_->set_deadline(next_test_time_);
+  start_path_tests(1);
+}
+
+void LazyConnections::start_path_tests(size_t max_count) {
+  for (size_t count = 0; count < max_count && !suspected_ids_.empty(); ++count) {
+    BATCHSTORE_PROBE("session.tested_path");
+    Entry& entry = *find_entry(suspected_ids_.front());
+    suspected_ids_.pop_front();
+    entry.test_stream = open_test_stream_(entry.address, entry, [this, &entry] { finish_path_test(entry); });
+  }
+}
+
+void LazyConnections::finish_path_test(Entry& entry) {
+  if (!entry.is_suspected) return;
+  has_found_blocked_path_ = true;
+  test_count_ = 0;
+  // Until some node has answered a hello, the whole network is taken to block UDP.
+  if (!has_received_welcome_) {
+    for (const auto& [id, other] : entries_) fall_back_to_stream(*other);
+    return;
+  }
+  start_path_tests(kTestsPerBlockedPath);
+  if (!channels_.has_channel(entry.id)) return fall_back_to_stream(entry);
+  // Frames of the session stream are lost.
+  blocked_addresses_.insert(entry.address);
+  report_failure(
+      entry, prefix_with_address(entry.address, absl::UnavailableError("the path has stopped carrying UDP")));
 }
 
 // The stream also finds out whether the peer is down, or why it refuses this process.
@@ -179,13 +268,22 @@ void LazyConnections::fall_back_to_stream(Entry& entry) {
   Handshake& handshake = *entry.handshake;
   handshake.timer.reset();
   handshake.holds_datagrams = false;
+  if (!channels_.has_channel(entry.id)) {
+    if (entry.stream == 0) entry.stream = std::exchange(entry.test_stream, 0);
+    clear_suspicion(entry);
+  }
+  postpone_handshake(entry);
+  const auto send_frame = [&](const Buffer& frame) {
+    std::memcpy(network_.append_frame(entry.id, frame.size()), frame.data(), frame.size());
+  };
+  for (const Handshake::HeldDatagram& datagram : std::exchange(handshake.held_datagrams, {}))
+    std::ranges::for_each(datagram.frames, send_frame);
+  std::ranges::for_each(std::exchange(handshake.held_frames, {}), send_frame);
+}
+
+void LazyConnections::postpone_handshake(Entry& entry) {
   entry.next_handshake_time =
       context_.loop.get_time() + kPathProbeBackoff.draw_delay(context_.loop, entry.failed_handshake_count++);
-  for (const Handshake::HeldDatagram& datagram : std::exchange(handshake.held_datagrams, {})) {
-    for (const Buffer& frame : datagram.frames) {
-      std::ranges::copy(frame, network_.append_frame(entry.id, frame.size()));
-    }
-  }
 }
 
 void LazyConnections::on_handshake_packet(DatagramSocket& /*socket*/, const IpAddress& /*source*/,
@@ -201,7 +299,10 @@ void LazyConnections::on_handshake_packet(DatagramSocket& /*socket*/, const IpAd
 void LazyConnections::finish_handshake(Entry& entry, const SessionKeys& keys) {
   const std::unique_ptr<Handshake> handshake = std::move(entry.handshake);
   has_received_welcome_ = true;
-  entry.credential_id = keys.credential_id;
+  if (handshake->hello_count == 1)
+    context_.shared.last_handshake_duration = context_.loop.get_time() - handshake->start_time;
+  clear_suspicion(entry);
+  const bool is_renewal = std::exchange(entry.credential_id, keys.credential_id) != 0;
   entry.failed_handshake_count = 0;
   entry.next_handshake_time = {};
   channels_.add_session({.id = entry.id, .handler = &entry.handler}, keys, entry.path);
@@ -211,7 +312,10 @@ void LazyConnections::finish_handshake(Entry& entry, const SessionKeys& keys) {
     if (!channels_.try_send_datagram(entry.id, frames, datagram.urgency))
       network_.send_frames(entry.id, frames);
   }
-  if (!idle_timer_->is_set()) {
+  for (const Buffer& frame : handshake->held_frames)
+    std::memcpy(network_.append_session_frame(entry.id, frame.size()), frame.data(), frame.size());
+  // A session that this one replaces gets a whole period to finish its replies.
+  if (is_renewal || !idle_timer_->is_set()) {
     idle_timer_->set_deadline(context_.loop.get_time() + context_.options.session_idle_period);
   }
 }
@@ -220,6 +324,10 @@ void LazyConnections::on_session_lost(ConnectionId id, const absl::Status& cause
   const Entry& entry = *find_entry(id);
   channels_.remove_channel(id);
   report_failure(entry, prefix_with_address(entry.address, cause));
+}
+
+void LazyConnections::on_stall_change(ConnectionId id, bool is_stalled) {
+  is_stalled ? suspect_path(*find_entry(id)) : clear_suspicion(*find_entry(id));
 }
 
 // The acceptor, or a NAT in between, will forget an idle session. The next datagram opens another.

@@ -82,6 +82,18 @@ class Network {
   virtual ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) {
     return connect(address, handler);
   }
+  // Like append_frame, but on a lazy connection it opens no TCP stream unless the path blocks datagrams. The
+  // frame travels in the session's own stream, which retransmits it and controls congestion. The acceptor
+  // sees that as a third connection, and may answer with frames of any size. Frames keep their order only
+  // until the session is replaced.
+  virtual std::byte* append_session_frame(ConnectionId connection, size_t size) {
+    return append_frame(connection, size);
+  }
+  // Makes a session's stream find out whether its peer has ended, although it has no frame to send.
+  virtual void probe_peer(ConnectionId /*connection*/) {}
+  // Returns how long the peer has taken so far to authenticate an outgoing connection that its host has
+  // accepted.
+  virtual Duration get_handshake_duration(ConnectionId /*connection*/) { return {}; }
   // The input of `connection` is handled in every turn of the event loop, however much other input waits.
   virtual void prioritize_connection(ConnectionId /*connection*/) {}
   // Queues a frame of `size` bytes and returns its memory, to be filled before the next call to Network.

@@ -36,11 +36,14 @@ ssize_t OutputQueue::send_bytes(int socket) const {
   return sendmsg(socket, &message, MSG_NOSIGNAL);
 }
 
-void OutputQueue::visit_prefix(size_t size, absl::FunctionRef<void(Bytes)> visit) const {
+void OutputQueue::visit_range(size_t offset, size_t size, absl::FunctionRef<void(Bytes)> visit) const {
   for (Chunk* chunk = head_; size > 0; chunk = chunk->next) {
-    const size_t piece_size = std::min<size_t>(size, chunk->end - chunk->begin);
-    visit({chunk->get_data() + chunk->begin, piece_size});
-    size -= piece_size;
+    const Bytes content(chunk->get_data() + chunk->begin, chunk->end - chunk->begin);
+    const Bytes rest = content.subspan(std::min(offset, content.size()));
+    offset -= content.size() - rest.size();
+    if (rest.empty()) continue;
+    visit(rest.first(std::min(size, rest.size())));
+    size -= std::min(size, rest.size());
   }
 }
 

@@ -23,8 +23,8 @@ class OutputQueue {
   // Offers the start of the queue to `socket` in one system call, and returns its result. The queue must
   // not be empty, and is left unchanged.
   ssize_t send_bytes(int socket) const;
-  // Passes the first `size` bytes to `visit`, piece by piece.
-  void visit_prefix(size_t size, absl::FunctionRef<void(Bytes)> visit) const;
+  // Passes the `size` bytes at `offset` to `visit`, piece by piece.
+  void visit_range(size_t offset, size_t size, absl::FunctionRef<void(Bytes)> visit) const;
   // Removes the first `size` bytes.
   void discard_bytes(size_t size);
 

@@ -70,8 +70,8 @@ HandshakeStep SecureStream::advance_handshake(const TlsContext& context, Bytes i
   HandshakeStep step{.status = receive_handshake(context, input)};
   if (!step.status.ok()) return step;
   OutputQueue& output = session_->get_output();
-  output.visit_prefix(
-      output.size(), [&](Bytes piece) { step.output.insert(step.output.end(), piece.begin(), piece.end()); });
+  output.visit_range(0, output.size(),
+                     [&](Bytes piece) { step.output.insert(step.output.end(), piece.begin(), piece.end()); });
   output.discard_bytes(output.size());
   if (!session_->is_established()) return step;
   step.keys = session_->export_keys();
@@ -103,8 +103,8 @@ ssize_t SecureStream::send_bytes(int socket, const OutputQueue& plaintext) {
   if (encrypted_size_ == 0) {
     absl::Status status;
     encrypted_size_ = std::min(plaintext.size(), kMaxEncryptedBytesPerSend);
-    plaintext.visit_prefix(encrypted_size_,
-                           [&](Bytes piece) { status.Update(session_->encrypt_bytes(piece)); });
+    plaintext.visit_range(0, encrypted_size_,
+                          [&](Bytes piece) { status.Update(session_->encrypt_bytes(piece)); });
     if (!status.ok()) {
       errno = EPROTO;
       return -1;

@@ -17,7 +17,36 @@ SessionAcceptor::~SessionAcceptor() {
   while (!sessions_.empty()) close(sessions_.begin()->first);
 }
 
+SessionStream* SessionAcceptor::find_stream(ConnectionId id) {
+  return (id & kSessionStreamFlag) != 0 ? channels_.find_stream(id & ~kSessionStreamFlag) : nullptr;
+}
+
+absl::InlinedVector<ConnectionId, 2> SessionAcceptor::list_known_ids(ConnectionId id) {
+  absl::InlinedVector<ConnectionId, 2> ids;
+  if (channels_.has_delivered_frame(id)) ids.push_back(id);
+  if (const SessionStream* stream = channels_.find_stream(id);
+      stream != nullptr && stream->has_delivered_frame())
+    ids.push_back(id | kSessionStreamFlag);
+  return ids;
+}
+
+void SessionAcceptor::send_frames(ConnectionId id, std::span<const SplitFrame> frames) {
+  if (SessionStream* stream = find_stream(id)) return stream->send_frames(frames);
+  for (const SplitFrame& frame : frames) {
+    if (std::byte* output = append_frame(id, frame.size())) frame.copy_to(output);
+  }
+}
+
+size_t SessionAcceptor::get_queued_bytes(ConnectionId id) {
+  const SessionStream* stream = find_stream(id);
+  return stream == nullptr ? 0 : stream->get_queued_bytes();
+}
+
 std::byte* SessionAcceptor::append_frame(ConnectionId id, size_t size) {
+  if ((id & kSessionStreamFlag) != 0) {
+    SessionStream* stream = find_stream(id);
+    return stream == nullptr ? nullptr : stream->append_frame(size);
+  }
   flush_timer_->set_deadline({});
   return queued_frames_.emplace_back(id, size).second.data();
 }
@@ -31,10 +60,27 @@ void SessionAcceptor::send_queued_frames() {
 }
 
 void SessionAcceptor::close(ConnectionId id) {
-  if (sessions_.erase(id) == 0) return;
+  std::erase(orphaned_ids_, id);
+  const ConnectionId session_id = id & ~kSessionStreamFlag;
+  if (sessions_.erase(session_id) == 0) return;
+  for (const ConnectionId known_id : list_known_ids(session_id)) {
+    if (known_id == id) continue;
+    orphaned_ids_.push_back(known_id);
+    orphan_timer_->set_deadline({});
+  }
   send_queued_frames();
-  channels_.send_reset(id);
-  channels_.remove_channel(id);
+  if (SessionStream* stream = channels_.find_stream(session_id)) stream->send_batch();
+  channels_.send_reset(session_id);
+  channels_.remove_channel(session_id);
+}
+
+// The handler may close one of them.
+void SessionAcceptor::report_orphans(const absl::Status& cause) {
+  while (!orphaned_ids_.empty()) {
+    const ConnectionId id = orphaned_ids_.back();
+    orphaned_ids_.pop_back();
+    handler_.on_disconnect(id, cause);
+  }
 }
 
 // After a refusal the initiator opens a stream, whose TLS handshake tells it the cause.
@@ -72,7 +118,7 @@ bool SessionAcceptor::try_accept_session(DatagramSocket& socket, const IpAddress
 bool SessionAcceptor::try_evict_unused_session() {
   for (auto entry = sessions_.upper_bound(last_used_id_); entry != sessions_.end(); ++entry) {
     last_used_id_ = entry->first;
-    if (channels_.has_delivered_frame(entry->first)) continue;
+    if (!list_known_ids(entry->first).empty()) continue;
     close(entry->first);
     return true;
   }
@@ -80,10 +126,10 @@ bool SessionAcceptor::try_evict_unused_session() {
 }
 
 void SessionAcceptor::on_session_lost(ConnectionId id, const absl::Status& cause) {
-  const bool is_known_to_handler = channels_.has_delivered_frame(id);
+  for (const ConnectionId known_id : list_known_ids(id)) orphaned_ids_.push_back(known_id);
   sessions_.erase(id);
   channels_.remove_channel(id);
-  if (is_known_to_handler) handler_.on_disconnect(id, cause);
+  report_orphans(cause);
 }
 
 void SessionAcceptor::end_sessions(absl::FunctionRef<bool(ConnectionId, CredentialId)> should_end,

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "common/errors.h"
 #include "io/connection_table.h"
 #include "io/io_thread.h"
@@ -17,6 +19,7 @@ constexpr unsigned kThreadShift = 56;
 // Connections that are no streams have one of these bits.
 constexpr ConnectionId kLazyFlag = ConnectionId{1} << (kThreadShift - 1);
 constexpr ConnectionId kAcceptedSessionFlag = ConnectionId{1} << (kThreadShift - 2);
+static_assert(kSessionStreamFlag < kAcceptedSessionFlag);
 constexpr uint32_t kMaxIoThreadCount = 64;
 // An evicted connection is counted until its thread reports it, so eviction starts this far below the limit.
 constexpr size_t kEvictionMargin = 32;
@@ -73,20 +76,36 @@ class TcpNetwork final : public Network {
   }
 
   std::byte* append_frame(ConnectionId id, size_t size) override {
-    if ((id & kAcceptedSessionFlag) != 0) return sessions_->append_frame(id, size);
     if ((id & kLazyFlag) != 0) id = lazy_connections_.open_stream(id);
     std::byte* frame = nullptr;
-    if (IoThread* thread = find_io_thread(id)) {
+    if ((id & kAcceptedSessionFlag) != 0) {
+      frame = sessions_->append_frame(id, size);
+    } else if (IoThread* thread = find_io_thread(id)) {
       frame = thread->append_frame(id, size);
     } else if (Connection* connection = connections_.find_connection(id)) {
       frame = connection->append_frame(size);
     }
-    if (frame != nullptr) return frame;
-    discarded_frame_ = Buffer(size);
-    return discarded_frame_.data();
+    return frame != nullptr ? frame : allocate_discarded_frame(size);
+  }
+
+  std::byte* append_session_frame(ConnectionId id, size_t size) override {
+    if ((id & kLazyFlag) == 0) return append_frame(id, size);
+    std::byte* const frame = lazy_connections_.append_session_frame(id, size);
+    return frame != nullptr ? frame : allocate_discarded_frame(size);
+  }
+
+  void probe_peer(ConnectionId id) override {
+    if (SessionStream* stream = channels_.find_stream(id)) stream->probe_peer();
+  }
+
+  Duration get_handshake_duration(ConnectionId id) override {
+    if ((id & kLazyFlag) != 0) id = lazy_connections_.find_stream(id);
+    const Connection* connection = connections_.find_connection(id);
+    return connection == nullptr ? Duration{} : connection->get_handshake_duration();
   }
 
   void send_frames(ConnectionId id, std::span<const SplitFrame> frames) override {
+    if ((id & kAcceptedSessionFlag) != 0) return sessions_->send_frames(id, frames);
     if ((id & kLazyFlag) != 0) id = lazy_connections_.open_stream(id);
     Connection* connection = connections_.find_connection(id);
     while (connection != nullptr && !frames.empty()) {
@@ -98,6 +117,7 @@ class TcpNetwork final : public Network {
   }
 
   size_t get_queued_bytes(ConnectionId id) override {
+    if ((id & kAcceptedSessionFlag) != 0) return sessions_->get_queued_bytes(id);
     if ((id & kLazyFlag) != 0) id = lazy_connections_.find_stream(id);
     if (const IoThread* thread = find_io_thread(id)) return thread->get_queued_bytes(id);
     return connections_.get_queued_bytes(id);
@@ -127,6 +147,17 @@ class TcpNetwork final : public Network {
   }
 
  private:
+  std::byte* allocate_discarded_frame(size_t size) {
+    discarded_frame_ = Buffer(size);
+    return discarded_frame_.data();
+  }
+
+  ConnectionId open_test_stream(const std::string& address, NetworkHandler& handler, Callback on_open) {
+    connections_.add_outgoing(++last_id_, handler, address, nullptr);
+    connections_.find_connection(last_id_)->set_open_callback(std::move(on_open));
+    return last_id_;
+  }
+
   // Blocks while it resolves a host name.
   absl::Status start_listening(const std::string& address, NetworkHandler& handler) {
     BATCHSTORE_ASSIGN_OR_RETURN(const HostAndPort parsed, parse_address(address));
@@ -190,7 +221,8 @@ class TcpNetwork final : public Network {
   const TcpOptions& options_ = shared_.options;
   ConnectionTable connections_;
   DatagramChannels& channels_ = connections_.get_context().datagrams;
-  LazyConnections lazy_connections_{connections_.get_context(), *this, kLazyFlag};
+  LazyConnections lazy_connections_{connections_.get_context(), *this, kLazyFlag,
+                                    std::bind_front(&TcpNetwork::open_test_stream, this)};
   std::optional<SessionAcceptor> sessions_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;
   std::vector<std::unique_ptr<Listener>> listeners_;

@@ -31,7 +31,8 @@ struct TcpOptions {
   // Output of one connection that the kernel has not accepted.
   size_t max_queued_bytes = 4 * kMaxFrameBytes;
   // Totals of the output of accepted connections, and of the incomplete input frames of all connections.
-  // Above either limit, the connection with the largest share is disconnected. Each applies per thread.
+  // Above either limit, the connection with the largest share is disconnected. Each applies per thread, and
+  // the first also to the buffers of all accepted sessions.
   size_t max_total_queued_bytes = 16 * kMaxFrameBytes;
   size_t max_buffered_input_bytes = 16 * kMaxFrameBytes;
   // Threads that do the socket work of a node's accepted connections, or of a client's outgoing ones;
@@ -44,9 +45,10 @@ struct TcpOptions {
   bool accepts_datagrams = false;
   // Sessions of Network::connect_lazily. Further initiators use their streams.
   size_t max_accepted_sessions = 32768;
-  // Until a session's first hello is repeated or the stream is used. Twice the duration of the last TCP
-  // handshake is added.
+  // Until a session's first hello is repeated. The duration of the last handshake is added.
   Duration hello_timeout = std::chrono::milliseconds(50);
+  // After this long without an acknowledgement in a session stream, an initiator tests whether TCP passes.
+  Duration stall_timeout = std::chrono::milliseconds(120);
   // An initiator ends a session that has received nothing for 1 to 2 of these, and an acceptor after 3 to 4.
   Duration session_idle_period = std::chrono::seconds(15);
   // Limits UDP payloads beyond what the path's MTU does. At least 512.

@@ -33,6 +33,7 @@ bool PeerLink::connect() {
   if (context_.runtime.get_time() < reconnect_time_) return false;
   connection_ = kind_ == Kind::kLazy ? context_.network.connect_lazily(address_, *this)
                                      : context_.network.connect(address_, *this);
+  has_received_frame_ = false;
   return true;
 }
 
@@ -53,11 +54,17 @@ void PeerLink::set_address(const std::string& address) {
 
 void PeerLink::report_silence() {
   if (silence_timer_ || connection_ == 0) return;
-  silence_timer_ = context_.runtime.create_timer([this] {
-    BATCHSTORE_PROBE("client.closed_silent_connection");
-    fail_connection(absl::DeadlineExceededError("no reply"));
-  });
-  silence_timer_->set_deadline(context_.runtime.get_time() + add_jitter(context_.runtime, kSilenceTimeout));
+  context_.network.probe_peer(connection_);
+  const Duration deadline = context_.runtime.get_time() + add_jitter(context_.runtime, kSilenceTimeout);
+  silence_timer_ = context_.runtime.create_timer([this, deadline] { check_silence(deadline); });
+  silence_timer_->set_deadline(deadline);
+}
+
+void PeerLink::check_silence(Duration deadline) {
+  if (!has_received_frame_) deadline += 2 * context_.network.get_handshake_duration(connection_);
+  if (context_.runtime.get_time() < deadline) return silence_timer_->set_deadline(deadline);
+  BATCHSTORE_PROBE("client.closed_silent_connection");
+  fail_connection(absl::DeadlineExceededError("no reply"));
 }
 
 std::string PeerLink::describe_peer() const {
@@ -84,6 +91,7 @@ void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes f
         absl::InternalError(is_valid ? "protocol error: " + error.cause : "protocol error"));
   }
   silence_timer_.reset();
+  has_received_frame_ = true;
   if (failure_count_ != 0) {
     failure_count_ = 0;
     last_error_ = absl::OkStatus();

@@ -65,6 +65,13 @@ class PeerLink final : private NetworkHandler {
     send_message(context_.network, connection_, message);
   }
 
+  // Like send, but with Network::append_session_frame.
+  template <typename Message>
+  void send_in_session(const Message& message) {
+    const size_t size = wire::get_encoded_size(Message::kType, message);
+    wire::encode_into(context_.network.append_session_frame(connection_, size), Message::kType, message);
+  }
+
   // Like send, but does not copy `body` if the socket accepts it. `body` is the last field of `message`, and
   // is empty afterwards.
   template <typename Message>
@@ -77,7 +84,8 @@ class PeerLink final : private NetworkHandler {
   }
 
   // A reply is overdue. Unless a frame arrives within a few seconds the connection fails: after a partition,
-  // a new connection recovers sooner than TCP's retransmission backoff.
+  // a new connection recovers sooner than TCP's retransmission backoff. A peer with a slow handshake is
+  // loaded, and another handshake would only add to that, so its first frame may take as much longer.
   void report_silence();
 
   // Is 0 while the link is closed.
@@ -92,6 +100,7 @@ class PeerLink final : private NetworkHandler {
 
  private:
   bool connect();
+  void check_silence(Duration deadline);
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
@@ -101,6 +110,7 @@ class PeerLink final : private NetworkHandler {
   uint32_t index_;
   Kind kind_;
   uint32_t failure_count_ = 0;
+  bool has_received_frame_ = false;       // On this connection.
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   std::unique_ptr<Timer> move_timer_;     // Exists while the connection is to an earlier address.
   std::string name_;

@@ -18,7 +18,7 @@ from support.local_cluster import Json, wait_until
 from training_load import check_recovery_sets
 
 DESCRIPTOR_LIMIT = 320
-STREAM_DIMENSION = 2**14  # Such a row exceeds a datagram, so each read needs a stream and its descriptor.
+STREAM_DIMENSION = 2**14  # Such a row exceeds a datagram.
 
 
 @contextmanager
@@ -173,9 +173,11 @@ def test_no_call_fails_while_a_server_has_more_clients_than_descriptors(small_ru
     cluster.fail_nodes("erase", [server])
     cluster.start_nodes([server], preexec_fn=limit_descriptors)
     small_run.wait_for_recovery()
+    tcp_file = cluster.directory / "tcp-client.toml"  # Only reads over TCP take a descriptor.
+    tcp_file.write_text(cluster.cluster_file.read_text().replace("[limits]", "[limits]\ndatagram_bytes = 0"))
     with ExitStack() as stack:
         for _ in range(DESCRIPTOR_LIMIT // 4):
-            client = batchstore.connect(cluster.cluster_file, cache_bytes=0, deduplicate=False, timeout=120)
+            client = batchstore.connect(tcp_file, cache_bytes=0, deduplicate=False, timeout=120)
             assert (stack.enter_context(client).open_table("items").get(np.tile(ids, 4)) == 1).all()
         assert "client connections" in (cluster.directory / f"logs/{server['name']}.log").read_text()
         host, port = server["address"].split(":")

@@ -5,7 +5,6 @@ import socket
 import time
 
 import batchstore
-import pytest
 from support.local_cluster import TOLERANT_TIMING
 from support.planned_cluster import choose_loopback_hosts
 from support.port_relay import PortRelay
@@ -46,9 +45,6 @@ def start_relay(cluster, server, cleanup):
     return relay
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a client restarts a handshake that takes over 4 s"
-)
 def test_first_lookup_waits_for_a_handshake_backlog(start_cluster):
     cluster = start_cluster(3, *TOLERANT_TIMING)
     with contextlib.ExitStack() as cleanup:
@@ -61,7 +57,4 @@ def test_first_lookup_waits_for_a_handshake_backlog(start_cluster):
 
         assert connect_client(0).create_table("items", 1, 1).get(0) == 0
         table = connect_client(8).open_table("items")  # The transport's handshake timeout is 10 s.
-        try:
-            table.get(0, timeout=15)
-        except (batchstore.TimeoutError, batchstore.UnavailableError) as error:
-            pytest.fail(str(error))
+        assert table.get(0, timeout=15) == 0

@@ -11,8 +11,8 @@ namespace batchstore {
 inline Buffer take_output(TlsSession& session) {
   Buffer data;
   OutputQueue& output = session.get_output();
-  output.visit_prefix(output.size(),
-                      [&](Bytes piece) { data.insert(data.end(), piece.begin(), piece.end()); });
+  output.visit_range(0, output.size(),
+                     [&](Bytes piece) { data.insert(data.end(), piece.begin(), piece.end()); });
   output.discard_bytes(output.size());
   return data;
 }

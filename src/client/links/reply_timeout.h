@@ -3,25 +3,17 @@
 
 #include <algorithm>
 
-#include "common/types.h"
+#include "io/round_trip_estimator.h"
 
 namespace batchstore::client {
 
-// As TCP's retransmission timer (RFC 6298): the smoothed round trip plus four deviations.
 class ReplyTimeout {
  public:
-  Duration get_timeout() const { return std::clamp(round_trip_ + 4 * deviation_, kMinTimeout, kMaxTimeout); }
+  Duration get_timeout() const { return std::clamp(round_trip_.get_upper_bound(), kMinTimeout, kMaxTimeout); }
 
   // One pause of the peer must not delay the detection of the next failure much.
   void record_round_trip(Duration sample) {
-    if (round_trip_ == Duration{}) {
-      round_trip_ = sample;
-      deviation_ = sample / 2;
-      return;
-    }
-    sample = std::min(sample, 2 * get_timeout());
-    deviation_ += (std::chrono::abs(sample - round_trip_) - deviation_) / 4;
-    round_trip_ += (sample - round_trip_) / 8;
+    round_trip_.add_sample(round_trip_.has_sample() ? std::min(sample, 2 * get_timeout()) : sample);
   }
 
   // A later plan may have waited for a takeover. If the peer itself is slow, a probe measures that.
@@ -33,8 +25,7 @@ class ReplyTimeout {
   static constexpr Duration kMinTimeout = std::chrono::milliseconds(50);  // Outlasts a wait for a CPU.
   static constexpr Duration kMaxTimeout = std::chrono::milliseconds(500);
 
-  Duration round_trip_{};
-  Duration deviation_{};
+  RoundTripEstimator round_trip_;
 };
 
 }  // namespace batchstore::client

@@ -102,7 +102,6 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   const size_t reply_bytes = std::max(
       kFrameOverheadBytes + kSymbolReplyHeadBytes + batch.get_options().max_reply_bytes, kMinReplyCost);
   const size_t outstanding_bytes = (path.outstanding_count + request_reads_.size()) * reply_bytes;
-  // Only repeated losses justify a stream. After an outage, all clients would open one to every server.
   request_.is_datagram =
       options.allows_datagrams && batch.get_retry_state().unanswered_count <= 1 &&
       outstanding_bytes <= context_.config.limits.datagram_bytes &&
@@ -119,7 +118,7 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
     const bool is_held = options.should_hold || count_reads(path.held_request) != 0;
     is_held ? hold_request(server, urgency) : send_datagram(server, request_, urgency);
   } else {
-    link.send(request_);
+    context_.config.limits.datagram_bytes == 0 ? link.send(request_) : link.send_in_session(request_);
   }
   request_reads_.clear();
   clear_reads(request_);
@@ -163,7 +162,7 @@ void ReadSender::send_datagram(ServerId server, ReadRequest& request, Urgency ur
   wire::encode_into(encoded_request_.data(), ReadRequest::kType, request);
   const SplitFrame frame{encoded_request_};
   request.is_datagram = context_.network.try_send_datagram(link.get_connection(), {&frame, 1}, urgency);
-  if (!request.is_datagram) return link.send(request);
+  if (!request.is_datagram) return link.send_in_session(request);
   context_.statistics.datagram_reads += count_reads(request);
 }
 

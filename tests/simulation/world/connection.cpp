@@ -34,6 +34,31 @@ std::shared_ptr<Connection> Connection::create_session(SimulatedNetwork& network
   return self;
 }
 
+ConnectionId Connection::open_session_stream(NetworkHandler& handler) {
+  const auto stream = create(*endpoints_[0].network, address_, handler);
+  stream->is_session_stream_ = true;
+  stream->is_established_ = true;
+  if (endpoints_[1].network != nullptr) stream->try_accept();
+  return stream->get_initiator_id();
+}
+
+void Connection::probe_acceptor() {
+  send_packet(0, [this] {
+    if (endpoints_[1].network == nullptr) send_session_reset(1);
+  });
+}
+
+std::optional<Duration> Connection::draw_retransmission_delay() {
+  constexpr int kMaxTransmissionCount = 4;
+  Duration delay{};
+  for (int count = 0; count < kMaxTransmissionCount; ++count) {
+    if (!links_->get_events().get_random().draw_boolean(links_->get_options().datagram_loss_probability))
+      return delay;
+    delay += draw_round_trip() + std::chrono::milliseconds(4 << count);
+  }
+  return std::nullopt;
+}
+
 void Connection::send_packet(size_t side, Callback on_arrival) {
   EventQueue& events = links_->get_events();
   if (events.get_random().draw_boolean(links_->get_options().datagram_loss_probability)) return;
@@ -116,11 +141,16 @@ std::byte* Connection::append_frame(size_t side, size_t size) {
   if (get_unsent_bytes(side) + size > links_->get_options().max_queued_bytes) {
     reset(absl::ResourceExhaustedError("the send queue exceeds max_queued_bytes"));
   }
-  push_segment(side, Buffer(size));
+  const std::optional<Duration> delay = is_session_stream_ ? draw_retransmission_delay() : Duration{};
+  if (!delay) {
+    if (SimulatedNetwork* initiator = endpoints_[0].network) initiator->blocked_addresses_.insert(address_);
+    reset(absl::UnavailableError("the path has stopped carrying UDP"));
+  }
+  push_segment(side, Buffer(size), delay.value_or(Duration{}));
   return endpoints_[side].segments.back().frame.data();
 }
 
-void Connection::push_segment(size_t side, Buffer frame) {
+void Connection::push_segment(size_t side, Buffer frame, Duration extra_delay) {
   Endpoint& sender = endpoints_[side];
   const Endpoint& receiver = endpoints_[1 - side];
   const Duration now = links_->get_events().get_time();
@@ -130,7 +160,7 @@ void Connection::push_segment(size_t side, Buffer frame) {
                          links_->charge_frame(*sender.host, *receiver.host, frame.size(), starts_packet,
                                               receiver.is_prioritized);
   sender.unsent_bytes += frame.size();
-  sender.segments.push_back({now + delay, std::move(frame)});
+  sender.segments.push_back({now + delay + extra_delay, std::move(frame)});
   schedule_delivery(side);
 }
 
@@ -155,7 +185,7 @@ void Connection::abort(size_t side, bool is_silent) {
   detach_endpoint(side);
   if (is_session()) return;
   truncate_segments(side, links_->get_events().get_random().draw_integer(0, 2 * get_unsent_bytes(side)));
-  if (!is_silent) return push_segment(side, {});
+  if (!is_silent && !is_session_stream_) return push_segment(side, {});
   start_keepalive_timeout();
 }
 

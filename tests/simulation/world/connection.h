@@ -1,9 +1,10 @@
-// One simulated TCP connection, or one session, which has only datagrams. Side 0 connected and side 1
-// accepted.
+// One simulated TCP connection, one session, which has only datagrams, or the stream of a session. Side 0
+// connected and side 1 accepted.
 #pragma once
 
 #include <array>
 #include <list>
+#include <optional>
 
 #include "simulation/world/simulated_network.h"
 
@@ -17,10 +18,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static std::shared_ptr<Connection> create_session(SimulatedNetwork& network, const std::string& address,
                                                     NetworkHandler& handler,
                                                     std::function<void(bool)> on_answer);
+  // Opens the stream of this established session.
+  ConnectionId open_session_stream(NetworkHandler& handler);
 
   ConnectionId get_initiator_id() const { return endpoints_[0].id; }
   Duration draw_round_trip() { return 2 * links_->draw_delay(*endpoints_[0].host, *endpoints_[1].host); }
   void send_hello();
+  // The initiator of a session gets a reset if the acceptor has ended.
+  void probe_acceptor();
 
   std::byte* append_frame(size_t side, size_t size);
   size_t get_unsent_bytes(size_t side) const { return endpoints_[side].unsent_bytes; }
@@ -64,13 +69,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void attempt_handshake();
   bool try_accept();
   bool is_session() const { return on_answer_ != nullptr; }
+  // Returns nothing if the frame is lost so often that the initiator gives the session up.
+  std::optional<Duration> draw_retransmission_delay();
   // Runs `on_arrival` on the other side's host, unless the packet is lost.
   void send_packet(size_t side, Callback on_arrival);
   // Runs `callback` in the process of `side`, if that end is still open then.
   void run_in_process(size_t side, Callback callback);
   void answer_hello();
   void send_session_reset(size_t side);
-  void push_segment(size_t side, Buffer frame);
+  void push_segment(size_t side, Buffer frame, Duration extra_delay = {});
   void truncate_segments(size_t side, size_t byte_limit);
   void schedule_delivery(size_t side);
   void deliver_segments(size_t side);
@@ -89,6 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string address_;
   Role client_role_ = Role::kAdministrator;
   std::function<void(bool)> on_answer_;
+  bool is_session_stream_ = false;
   bool is_established_ = false;
   bool is_reset_ = false;
   std::array<Endpoint, 2> endpoints_;

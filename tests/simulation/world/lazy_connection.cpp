@@ -19,12 +19,23 @@ LazyConnection::LazyConnection(SimulatedNetwork& network, const std::string& add
                                           [this](bool is_accepted) { finish_handshake(is_accepted); })),
       id_(session_->get_initiator_id()),
       timer_(network.runtime_->create_timer([this] { handle_timeout(); })) {
-  send_hello();
+  network.blocked_addresses_.erase(address) == 0 ? send_hello() : finish_handshake(false);
 }
 
 ConnectionId LazyConnection::open_stream() {
   if (stream_ == 0) stream_ = network_.connect(address_, *this);
   return stream_;
+}
+
+std::byte* LazyConnection::append_session_frame(size_t size) {
+  if (holds_datagrams()) return held_frames_.emplace_back(size).data();
+  if (!session_->is_established()) return network_.append_frame(id_, size);
+  if (session_stream_ == 0) session_stream_ = session_->open_session_stream(*this);
+  return network_.append_frame(session_stream_, size);
+}
+
+void LazyConnection::probe_peer() {
+  if (session_stream_ != 0) session_->probe_acceptor();
 }
 
 bool LazyConnection::holds_datagrams() {
@@ -57,6 +68,8 @@ void LazyConnection::finish_handshake(bool is_accepted) {
     }
     for (const Buffer& frame : frames) std::ranges::copy(frame, network_.append_frame(id_, frame.size()));
   }
+  for (const Buffer& frame : std::exchange(held_frames_, {}))
+    std::ranges::copy(frame, append_session_frame(frame.size()));
 }
 
 void LazyConnection::on_frame(ConnectionId /*connection*/, Role peer_role, Bytes frame) {

@@ -14,6 +14,10 @@ class LazyConnection final : private NetworkHandler {
   // Is 0 until open_stream.
   ConnectionId get_stream() const { return stream_; }
   ConnectionId open_stream();
+  // Is 0 until the first frame of the session stream.
+  ConnectionId get_session_stream() const { return session_stream_; }
+  std::byte* append_session_frame(size_t size);
+  void probe_peer();
   // Whether datagrams wait for the session's handshake. May repeat a handshake that has failed.
   bool holds_datagrams();
   void hold_datagram(std::vector<Buffer> frames) { held_datagrams_.push_back(std::move(frames)); }
@@ -31,7 +35,9 @@ class LazyConnection final : private NetworkHandler {
   std::shared_ptr<Connection> session_;
   ConnectionId id_ = 0;
   ConnectionId stream_ = 0;
+  ConnectionId session_stream_ = 0;
   bool holds_datagrams_ = true;
+  std::vector<Buffer> held_frames_;
   std::vector<std::vector<Buffer>> held_datagrams_;
   uint32_t hello_count_ = 0;
   Duration next_hello_time_{};  // After a failed handshake.

@@ -46,6 +46,15 @@ std::byte* SimulatedNetwork::append_frame(ConnectionId connection, size_t size) 
   return discarded_frame_.data();
 }
 
+std::byte* SimulatedNetwork::append_session_frame(ConnectionId connection, size_t size) {
+  LazyConnection* lazy = find_lazy_connection(connection);
+  return lazy != nullptr ? lazy->append_session_frame(size) : append_frame(connection, size);
+}
+
+void SimulatedNetwork::probe_peer(ConnectionId connection) {
+  if (LazyConnection* lazy = find_lazy_connection(connection)) lazy->probe_peer();
+}
+
 size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) {
   if (const LazyConnection* lazy = find_lazy_connection(connection)) connection = lazy->get_stream();
   const auto socket = sockets_.find(connection);
@@ -58,6 +67,7 @@ void SimulatedNetwork::close(ConnectionId connection) {
   if (find_lazy_connection(connection) != nullptr) {
     const std::unique_ptr<LazyConnection> lazy = std::move(lazy_connections_[connection]);
     close(lazy->get_stream());
+    close(lazy->get_session_stream());
   }
   const auto socket = sockets_.find(connection);
   if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);

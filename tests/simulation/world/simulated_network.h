@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "io/network.h"
@@ -32,6 +33,8 @@ class SimulatedNetwork final : public Network {
   // Is an ordinary connection if the network carries no datagrams.
   ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) override;
   std::byte* append_frame(ConnectionId connection, size_t size) override;
+  std::byte* append_session_frame(ConnectionId connection, size_t size) override;
+  void probe_peer(ConnectionId connection) override;
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;
   void prioritize_connection(ConnectionId connection) override;
@@ -66,6 +69,7 @@ class SimulatedNetwork final : public Network {
   std::map<std::string, NetworkHandler*> listen_handlers_;
   absl::btree_map<ConnectionId, Socket> sockets_;
   std::vector<std::unique_ptr<LazyConnection>> lazy_connections_;  // By id; null for any other connection.
+  std::set<std::string> blocked_addresses_;  // Their next lazy connections start with the stream.
   ConnectionId last_connection_id_ = 0;
   Buffer discarded_frame_;
 };

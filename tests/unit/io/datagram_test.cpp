@@ -164,7 +164,7 @@ class DatagramInputTest : public LoopTest {
   // Returns the texts that the handler receives from `datagrams`.
   std::vector<std::string> deliver_datagrams(const std::vector<Buffer>& datagrams) {
     for (const Buffer& datagram : datagrams) send_from("127.0.0.1", datagram);
-    send_from("127.0.0.1", seal_text(UINT64_MAX, "end"));
+    send_from("127.0.0.1", seal_text(DatagramHeader::kStreamFlag - 1, "end"));
     EXPECT_TRUE(run_until([&] { return !handler_.frames.empty() && handler_.frames.back().text == "end"; }));
     std::vector<std::string> texts;
     for (const ReceivedFrame& frame : handler_.frames) {
@@ -185,7 +185,8 @@ class DatagramInputTest : public LoopTest {
   FileDescriptor stream_;
   RecordingHandler handler_;
   Buffer read_buffer_ = Buffer(DatagramSocket::kReadBufferBytes);
-  DatagramChannels channels_{*loop_, read_buffer_.data(), UINT16_MAX};
+  const TcpOptions options_;
+  DatagramChannels channels_{*loop_, read_buffer_.data(), options_};
 };
 
 TEST_F(DatagramInputTest, DropsUnknownAndMalformedDatagrams) {

@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "io/socket.h"
+#include "io/stream_header.h"
 #include "unit/io/network_fixture.h"
 
 namespace batchstore {
@@ -14,9 +15,9 @@ class LazyConnectionTest : public NetworkTest {
  protected:
   LazyConnectionTest() { client_ = create_lazy_client(client_identity_); }
 
-  // No hello times out, so the transport of a datagram does not depend on the machine's load.
+  // Nothing times out, so the transport of a frame does not depend on the machine's load.
   std::unique_ptr<Network> create_lazy_client(NetworkIdentity identity, TcpOptions options = {}) {
-    options.hello_timeout = std::chrono::hours(1);
+    options.hello_timeout = options.stall_timeout = std::chrono::hours(1);
     return create_client(std::move(identity), options);
   }
 
@@ -33,6 +34,19 @@ class LazyConnectionTest : public NetworkTest {
     EXPECT_TRUE(try_send_texts(*client_, connection, {"request"}));
     BATCHSTORE_CHECK(run_until([&] { return node_handler_.frames.size() > frame_count; }));
     return node_handler_.frames.back().connection;
+  }
+
+  // The same for a frame of the session stream.
+  ConnectionId deliver_session_frame(ConnectionId connection, const std::string& text = "request") {
+    const size_t frame_count = node_handler_.frames.size();
+    send_session_text(connection, text);
+    BATCHSTORE_CHECK(run_until([&] { return node_handler_.frames.size() > frame_count; }));
+    EXPECT_TRUE(node_handler_.frames.back().text == text);
+    return node_handler_.frames.back().connection;
+  }
+
+  void send_session_text(ConnectionId connection, const std::string& text) {
+    std::memcpy(client_->append_session_frame(connection, text.size()), text.data(), text.size());
   }
 
   ReceivedFrame wait_for_reply() {
@@ -210,6 +224,109 @@ TEST_P(LazyConnectionTest, ReplacesAnIdleSessionUnnoticed) {
   EXPECT_THAT(client_handler_.disconnects, IsEmpty());
 }
 
+TEST_P(LazyConnectionTest, CarriesFramesOfAnySizeInOrderWithoutAStream) {
+  start_node(make_datagram_only_options());
+  for (const uint32_t packet_bytes : {512, 1452, 9000, UINT16_MAX}) {
+    client_ = create_lazy_client(client_identity_, {.max_packet_bytes = packet_bytes});
+    const ConnectionId connection = connect_lazily();
+    const ConnectionId accepted = deliver_session_frame(connection, std::string(1'000'000, 'r'));
+    EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kAdministrator);
+    EXPECT_NE(deliver_datagram(connection), accepted);
+    std::vector<std::string> texts;
+    for (size_t size = 1; size < 3'000'000; size += size / 2 + 1) {
+      const std::string& text = texts.emplace_back(size, static_cast<char>(size));
+      const SplitFrame frame{std::as_bytes(std::span(text))};
+      size % 2 == 0 ? send_text(*node_, accepted, text) : node_->send_frames(accepted, {&frame, 1});
+    }
+    EXPECT_GT(node_->get_queued_bytes(accepted), 0);
+    ASSERT_TRUE(run_until([&] { return client_handler_.frames.size() == texts.size(); }));
+    EXPECT_TRUE(
+        std::ranges::equal(std::exchange(client_handler_.frames, {}), texts, {}, &ReceivedFrame::text));
+    EXPECT_EQ(node_->get_queued_bytes(accepted), 0);
+  }
+}
+
+TEST_P(LazyConnectionTest, ClosingOneConnectionOfASessionEndsTheOther) {
+  start_node(make_datagram_only_options());
+  const ConnectionId connection = connect_lazily();
+  const ConnectionId datagrams = deliver_datagram(connection);
+  node_handler_.after_frame = [&](const ReceivedFrame& frame) { node_->close(frame.connection); };
+  send_session_text(connection, "first");
+  send_session_text(connection, "second");
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kUnavailable, "closed by the peer"));
+  EXPECT_FALSE(wait_for_disconnect(node_handler_, datagrams).ok());
+  EXPECT_EQ(node_handler_.disconnects.size(), 1);
+  EXPECT_EQ(node_handler_.frames.back().text, "first");
+}
+
+TEST_P(LazyConnectionTest, EndsTheSessionWithTheLargestBuffersAtTheTotalLimit) {
+  TcpOptions options = make_datagram_only_options();
+  options.max_total_queued_bytes = 1'000'000;
+  start_node(options);
+  const ConnectionId small = deliver_session_frame(connect_lazily());
+  const ConnectionId large = deliver_session_frame(connect_lazily());
+  send_text(*node_, large, std::string(900'000, 'l'));
+  send_text(*node_, small, std::string(200'000, 's'));
+  EXPECT_THAT(wait_for_disconnect(node_handler_, large),
+              is_error(StatusCode::kResourceExhausted, "1000000 bytes"));
+  EXPECT_EQ(wait_for_reply().text.size(), 200'000);
+  EXPECT_EQ(node_handler_.disconnects.size(), 1);
+}
+
+TEST_P(LazyConnectionTest, AProbeFindsAKilledPeerAndReachesNoHandler) {
+  start_node(make_datagram_only_options());
+  const ConnectionId connection = connect_lazily();
+  send_text(*node_, deliver_session_frame(connection), "reply");
+  wait_for_reply();
+  client_->probe_peer(connection);
+  send_text(*node_, deliver_session_frame(connection), "reply");
+  wait_for_reply();
+  EXPECT_EQ(node_handler_.frames.size(), 2);
+  run_for(5 * kAcknowledgementDelay);
+  silence_datagram_sockets(port_.get_port());
+  node_.reset();
+  client_->probe_peer(connection);
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kUnavailable, "refused"));
+}
+
+TEST_P(LazyConnectionTest, ReportsABlockedSessionStreamAndThenUsesTheStream) {
+  start_node({.accepts_datagrams = true});
+  client_ = create_client(client_identity_, {.hello_timeout = std::chrono::hours(1)});
+  const ConnectionId blocked = connect_lazily();
+  deliver_datagram(blocked);
+  silence_datagram_sockets(port_.get_port());
+  send_session_text(blocked, "request");
+  EXPECT_THAT(wait_for_disconnect(client_handler_, blocked),
+              is_error(StatusCode::kUnavailable, "stopped carrying UDP"));
+  const ConnectionId connection = connect_lazily();
+  send_text(*node_, deliver_session_frame(connection), "reply");
+  EXPECT_EQ(wait_for_reply().connection, connection);
+}
+
+// The node's kernel accepts connections, but the node answers nothing.
+TEST_P(LazyConnectionTest, OpensFewStreamsToANodeThatLacksCpuTime) {
+  port_.start_listening();
+  const std::vector<FileDescriptor> unread_sockets =
+      open_steered_datagram_sockets(resolve_host("127.0.0.1").value(), port_.get_port(), 1, 0).value();
+  client_ = create_client(client_identity_, {.hello_timeout = milliseconds(2)});
+  const uint64_t initial_count = get_probe_counter("session.tested_path");
+  for (int count = 0; count < 100; ++count) send_session_text(connect_lazily(), "request");
+  ASSERT_TRUE(run_until([&] { return get_probe_counter("session.tested_path") > initial_count; }));
+  run_for(milliseconds(200));
+  EXPECT_LT(get_probe_counter("session.tested_path") - initial_count, 10);
+}
+
+TEST_P(LazyConnectionTest, MovesAllHeldFramesToStreamsIfTheNetworkBlocksDatagrams) {
+  start_node();
+  const std::vector<FileDescriptor> unread_sockets =
+      open_steered_datagram_sockets(resolve_host("127.0.0.1").value(), port_.get_port(), 1, 0).value();
+  client_ = create_client(client_identity_, {.hello_timeout = milliseconds(2)});
+  for (int count = 0; count < 30; ++count) send_session_text(connect_lazily(), "request");
+  EXPECT_TRUE(run_until([&] { return node_handler_.frames.size() == 30; }));
+}
+
 using SessionRotationTest = LazyConnectionTest;
 INSTANTIATE_TEST_SUITE_P(Encrypted, SessionRotationTest,
                          testing::Values(NetworkParameters{0, Encryption::kAlways}));
@@ -223,6 +340,7 @@ TEST_P(SessionRotationTest, EndsOnlyTheSessionsThatKeepTheOldSecret) {
   client_ = create_lazy_client(client_identity_);
   const ConnectionId connection = connect_lazily();
   const ConnectionId old_session = deliver_datagram(connection);
+  const ConnectionId old_stream = deliver_session_frame(connection);
   RecordingHandler outdated_handler;
   const ConnectionId outdated = outdated_client->connect_lazily(port_.get_address(), outdated_handler);
 
@@ -233,8 +351,13 @@ TEST_P(SessionRotationTest, EndsOnlyTheSessionsThatKeepTheOldSecret) {
   while (deliver_datagram(connection) == old_session) run_for(milliseconds(20));
   ASSERT_TRUE(try_send_texts(*node_, old_session, {"late reply"}));
   EXPECT_EQ(wait_for_reply().connection, connection);
+  send_text(*node_, old_stream, std::string(1'000'000, 'x'));
+  EXPECT_EQ(wait_for_reply().connection, connection);
+  EXPECT_NE(deliver_session_frame(connection), old_stream);
 
   EXPECT_THAT(wait_for_disconnect(node_handler_, old_session),
+              is_error(StatusCode::kPermissionDenied, "was retired"));
+  EXPECT_THAT(wait_for_disconnect(node_handler_, old_stream),
               is_error(StatusCode::kPermissionDenied, "was retired"));
   ASSERT_TRUE(try_send_texts(*outdated_client, outdated, {"request"}));
   EXPECT_FALSE(wait_for_disconnect(outdated_handler, outdated).ok());

@@ -1,0 +1,33 @@
+// One end of a session stream, as packets in and packets out. No I/O. See docs/formats/wire.md.
+#pragma once
+
+#include "io/stream_receiver.h"
+#include "io/stream_sender.h"
+
+namespace batchstore {
+
+class StreamProtocol {
+ public:
+  struct Packet {
+    size_t size = 0;  // 0 if there is none.
+    uint64_t counter = 0;
+    bool is_urgent = true;  // False for an acknowledgement that no sender waits for.
+  };
+
+  explicit StreamProtocol(size_t max_packet_bytes) : sender(max_packet_bytes - StreamHeader::kEncodedBytes) {}
+
+  // Writes the next packet that is due to `output`, which has max_packet_bytes.
+  Packet write_packet(Duration now, uint32_t window_bytes, std::byte* output);
+  // Returns false if `packet` is malformed. See StreamReceiver::receive_packet for `on_data`.
+  [[nodiscard]] bool receive_packet(Duration now, uint64_t counter, Bytes packet,
+                                    absl::FunctionRef<void(Bytes)> on_data);
+  // Returns when write_packet has a packet again, unless data is appended or a packet arrives before.
+  Duration get_deadline() const {
+    return std::min(sender.get_probe_time(), receiver.get_acknowledgement_time());
+  }
+
+  StreamSender sender;
+  StreamReceiver receiver;
+};
+
+}  // namespace batchstore
