@@ -64,8 +64,9 @@ ReplyCode Planner::check_table(const PlanTable& table) const {
     return extents.generation <= state_.tables->get_catalog().generation ? ReplyCode::kUnknownTable
                                                                          : ReplyCode::kRetry;
   }
-  return creation_id == 0 || has_identity(entry->spec, creation_id) ? ReplyCode::kOk
-                                                                    : ReplyCode::kUnknownTable;
+  return creation_id == 0 || (has_identity(entry->spec, creation_id) && !entry->spec.has_moved())
+             ? ReplyCode::kOk
+             : ReplyCode::kUnknownTable;
 }
 
 bool Planner::build_job(PlanTask& task) const {
