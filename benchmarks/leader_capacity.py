@@ -22,13 +22,14 @@ START_TIMEOUT_SECONDS = 60
 SMALL_BATCH = 32
 
 
-def get_thread_seconds(process_id: int) -> Counter[str]:
-    """Return the CPU time by thread name."""
+def get_thread_times(process_id: int) -> Counter[str]:
+    """Return the CPU time by thread name, and the time that all threads have waited for a core."""
     nanoseconds: Counter[str] = Counter()
     for thread in Path(f"/proc/{process_id}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name = "leader" if thread.name == str(process_id) else (thread / "comm").read_text().strip()
-            nanoseconds[name] += int((thread / "schedstat").read_text().split()[0])
+            run_time, wait_time, _ = map(int, (thread / "schedstat").read_text().split())
+            nanoseconds.update({name: run_time, "runnable": wait_time})
     return nanoseconds
 
 
@@ -79,9 +80,9 @@ def measure_rate(options: argparse.Namespace, directory: str, leader_id: int, ro
     with ThreadPoolExecutor() as pool:
         results = {name: pool.submit(run_command, [*command, *load]) for name, load in loads.items()}
         time.sleep(options.seconds / 2)
-        start_time, start_seconds = time.monotonic(), get_thread_seconds(leader_id)
+        start_time, start_times = time.monotonic(), get_thread_times(leader_id)
         time.sleep(options.seconds / 2)
-        used, elapsed = get_thread_seconds(leader_id) - start_seconds, time.monotonic() - start_time
+        used, elapsed = get_thread_times(leader_id) - start_times, time.monotonic() - start_time
     cores = " ".join(f"{name}={nanoseconds / 1e9 / elapsed:.2f}" for name, nanoseconds in used.most_common(4))
     lines = "; ".join(f"{name}: {result.result().strip()}" for name, result in results.items())
     return f"rows/s={row_rate:.0f} cores: {cores}; {lines}"

@@ -42,11 +42,16 @@ CommitIndex CommitLog::append_commits(std::span<const CommitEntry> commits, cons
   BATCHSTORE_CHECK(!commits.empty() && commits.size() <= UINT32_MAX - static_cast<uint32_t>(commit_index_));
   CommitBatch batch{{commits.begin(), commits.end()}};
   for (CommitEntry& commit : batch.commits) commit.index = ++commit_index_;
+  const size_t bit = (first_bit_ + entries_.size()) % 64;
+  if (bit == 0) blocks_.emplace_back().commits.reserve(64);
+  Block& block = blocks_.back();
+  holders.visit_members([&](Position holder) {
+    if (holder >= block.holder_bits.size()) block.holder_bits.resize(std::bit_ceil(holder + 1U));
+    block.holder_bits[holder] |= uint64_t{1} << bit;
+  });
+  block.commits.insert(block.commits.end(), batch.commits.begin(), batch.commits.end());
+  block.starts[bit + 1] = static_cast<uint32_t>(block.commits.size());
   const std::shared_ptr<const PlanLog::Entry>& logged = plan_log_.append_entry(std::move(batch));
-  const size_t bit = first_bit_ + entries_.size();
-  if (bit / 64 == holder_blocks_.size()) holder_blocks_.emplace_back();
-  HolderBlock& block = holder_blocks_.back();
-  holders.visit_members([&](Position holder) { block[holder] |= uint64_t{1} << bit % 64; });
   entries_.push_back({{logged, &std::get<CommitBatch>(*logged)}, commit_index_, holders, synced_holders});
   unstable_count_ += commits.size();
   return commit_index_;
@@ -58,7 +63,7 @@ void CommitLog::advance_stable_index(CommitIndex index) {
     if (entry.holders.intersects(unreachable_)) blocked_entries_.push_back(entry);
     unstable_count_ -= entry.batch->commits.size();
     first_bit_ = (first_bit_ + 1) % 64;
-    if (first_bit_ == 0) holder_blocks_.pop_front();
+    if (first_bit_ == 0) blocks_.pop_front();
   }
   // A holder that returns before the rest of a batch is stable still gets all of it.
   if (!entries_.empty())
@@ -97,11 +102,13 @@ void CommitLog::list_commits(Position position, CommitIndex index, std::vector<C
   const auto first = std::ranges::upper_bound(entries_, index, {}, &Entry::last_index);
   const size_t start_bit = first_bit_ + (first - entries_.begin());
   uint64_t mask = UINT64_MAX << start_bit % 64;
-  for (size_t block = start_bit / 64; block < holder_blocks_.size(); ++block, mask = UINT64_MAX) {
-    for (uint64_t bits = holder_blocks_[block][position] & mask; bits != 0; bits &= bits - 1) {
-      for (const CommitEntry& commit :
-           entries_[block * 64 + std::countr_zero(bits) - first_bit_].batch->commits)
-        commits.push_back(commit);
+  for (size_t block_index = start_bit / 64; block_index < blocks_.size(); ++block_index) {
+    const Block& block = blocks_[block_index];
+    uint64_t bits = position < block.holder_bits.size() ? block.holder_bits[position] : 0;
+    for (bits &= std::exchange(mask, UINT64_MAX); bits != 0; bits &= bits - 1) {
+      const int bit = std::countr_zero(bits);
+      for (uint32_t next = block.starts[bit]; next != block.starts[bit + 1]; ++next)
+        commits.push_back(block.commits[next]);
     }
   }
 }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <vector>
 
 #include "coordinator/plan_log.h"
 
@@ -41,8 +42,12 @@ class CommitLog {
     PositionSet holders;
     PositionSet synced_holders;  // Holders that were known to have the bytes on disk at the commit.
   };
-  // By position: which of 64 consecutive entries it holds.
-  using HolderBlock = std::array<uint64_t, kMaxPositions>;
+  // An index of 64 consecutive entries, so that a heartbeat reads only its member's commits, and in order.
+  struct Block {
+    std::vector<uint64_t> holder_bits;  // By position: the entries that it holds.
+    std::array<uint32_t, 65> starts{};  // By entry, into `commits`.
+    std::vector<CommitEntry> commits;
+  };
 
   PlanLog& plan_log_;
   CommitIndex commit_index_ = 0;
@@ -50,9 +55,9 @@ class CommitLog {
   size_t unstable_count_ = 0;
   PositionSet unreachable_;
   std::deque<Entry> entries_;
-  std::deque<HolderBlock> holder_blocks_;  // So that a heartbeat visits only its member's entries.
-  size_t first_bit_ = 0;                   // That of the first entry, in the first block.
-  std::vector<Entry> blocked_entries_;     // Their rows take no writes, which bounds them.
+  std::deque<Block> blocks_;
+  size_t first_bit_ = 0;                // That of the first entry, in the first block.
+  std::vector<Entry> blocked_entries_;  // Their rows take no writes, which bounds them.
 };
 
 }  // namespace batchstore

@@ -28,8 +28,9 @@ struct CoordinatorEnvironment {
   LogStampTable log_stamps;
   std::function<EtcdHealth()> get_etcd_health;  // Optional.
   std::vector<JobRunner*> planner_threads;      // Without any, the runtime's thread plans all requests.
-  // Of a request for those threads. Planning 512 rows takes about as long as two wake-ups.
-  size_t min_draft_bytes = 8192;
+  // Of a bulk request for those threads: about 512 rows, which take as long as two wake-ups. With 0, small
+  // requests go there too, which the simulator uses to expose every lookup to a planner's lag.
+  size_t min_draft_bytes = 4096;
 };
 
 }  // namespace batchstore

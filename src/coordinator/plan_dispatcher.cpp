@@ -92,7 +92,7 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
     task->request.request_id = ++batch.last_id;
     task->request.remaining_rounds = encoded.remaining_rounds;
     // One client's malformed request must not close the connection that a gateway's clients share.
-    if (!encoded.body.empty() && planners_.should_draft(encoded.body)) {
+    if (planners_.should_draft(encoded)) {
       task->body.assign(encoded.body.begin(), encoded.body.end());
     } else if (decode_task(*task, encoded.body) && is_leading) {
       plans_.prepare_task(*task);

@@ -22,6 +22,11 @@ void remove_closed_items(std::span<const uint32_t> closed_items, PlanReply& plan
   std::erase_if(plan.copy_grants, [&](const CopyGrant& grant) { return is_closed(grant.item); });
 }
 
+void record_sets(SetCounts counts, CoordinatorStatus& status) {
+  status.direct_reads += counts.direct_count;
+  status.coded_reads += counts.coded_count;
+}
+
 }  // namespace
 
 PlanService::PlanService(const CoordinatorContext& context, GroupState& group)
@@ -177,9 +182,14 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   reply.copy_grants.clear();
   if (copies_) copies_->list_grants(job, reply.copy_grants);
   reply.pins.clear();
+  reply.round_runs.clear();
+  record_sets(count_sets(reply.set_sizes), context_.status);
   if (!is_busy) {
     reply.pins.swap(task.pins);
-    if (task.is_drafted) merger_.merge_draft(task.draft, job, reply);
+    if (task.is_drafted) {
+      record_sets(task.draft.counts, context_.status);
+      merge_draft(task.draft, job, reply);
+    }
     if (!task.closed_items.empty()) remove_closed_items(task.closed_items, reply);
   }
   reply.generations = planner_.find_generations(request);
@@ -189,14 +199,6 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   status.busy_replies += is_busy ? 1 : 0;
   status.granted_tokens += reply.grants.size() + reply.copy_grants.size();
   status.copy_reads += reply.copy_grants.size();
-  uint32_t direct_count = 0;
-  uint32_t coded_count = 0;
-  for (const uint16_t size : reply.set_sizes) {
-    direct_count += size == 1 ? 1 : 0;
-    coded_count += size > 1 ? 1 : 0;
-  }
-  status.direct_reads += direct_count;
-  status.coded_reads += coded_count;
   return {.request_id = request.request_id,
           .code = is_busy ? ReplyCode::kBusy : ReplyCode::kOk,
           .request_cursor = planner_.get_changes().find_cursor(request).value_or(kNoCursor)};

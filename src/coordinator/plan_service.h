@@ -62,7 +62,6 @@ class PlanService {
   RoundScheduler scheduler_;
   std::unique_ptr<CopyService> copies_;
   LagTracker lags_{context_.get_parameters().position_count, budget_.quantum_rounds};
-  DraftMerger merger_;
   // Kept only for their capacity.
   std::vector<PlanJob*> jobs_;
   PlanLog::Entries entries_;

@@ -13,8 +13,10 @@ class PlannerPool {
   PlannerPool(const CoordinatorContext& context, PlanLog& log, const PlanService& plans,
               absl::AnyInvocable<void(std::unique_ptr<PlanTask>)> on_drafted);
 
-  bool should_draft(Bytes body) const {
-    return !threads_.empty() && body.size() >= context_.environment.min_draft_bytes;
+  bool should_draft(const EncodedPlanRequest& request) const {
+    const size_t min_bytes = context_.environment.min_draft_bytes;
+    return !threads_.empty() && request.body.size() > min_bytes &&
+           (min_bytes == 0 || is_bulk_request(request));
   }
   bool is_full() const;
   // Requires an open term.

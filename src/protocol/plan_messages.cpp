@@ -1,6 +1,9 @@
 #include "protocol/plan_messages.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "protocol/plan_items.h"
 
 namespace batchstore {
 namespace {
@@ -19,17 +22,38 @@ Bytes encode_plan_context(const PlanReply& plan, Buffer& storage) {
 }
 
 EncodedPlanRequest encode_plan_request(const PlanRequest& request, Buffer& storage) {
-  return {request.remaining_rounds, store_encoding(storage, request)};
+  store_encoding(storage, request);
+  append_plan_items(request.cached_items, storage);
+  append_plan_items(request.items, storage);
+  return {request.remaining_rounds, storage};
 }
 
 bool decode_plan_request(const EncodedPlanRequest& encoded, uint64_t request_id, PlanRequest& request) {
   request.request_id = request_id;
   request.remaining_rounds = encoded.remaining_rounds;
   Bytes input = encoded.body;
-  const auto has_table = [&](const PlanItem& item) { return item.table_index < request.tables.size(); };
   return wire::consume_value(input, request) && request.tables.size() <= kMaxLookupTables &&
-         std::ranges::all_of(request.items, has_table) &&
-         std::ranges::all_of(request.cached_items, has_table);
+         consume_plan_items(input, request.tables.size(), request.cached_items) &&
+         consume_plan_items(input, request.tables.size(), request.items);
+}
+
+bool resolve_round_runs(PlanReply& plan) {
+  if (plan.round_runs.empty()) return true;
+  size_t count = 0;
+  for (const RoundRun run : plan.round_runs) count += run.count;
+  if (count > kMaxPlanItems * kMaxPositions) return false;
+  std::vector<uint32_t> offsets(count);
+  auto next = offsets.begin();
+  for (const RoundRun run : plan.round_runs) {
+    std::iota(next, next + run.count, uint32_t{run.round_offset});
+    next += run.count;
+  }
+  plan.round_runs.clear();
+  for (Grant& grant : plan.grants) {
+    if (grant.round_offset >= count) return false;
+    grant = {grant.position, offsets[grant.round_offset]};
+  }
+  return true;
 }
 
 bool decode_plan_context(const PlanBatch& batch, PlanReply& plan) {
@@ -49,7 +73,7 @@ bool decode_plan(const EncodedPlan& encoded, PlanReply& plan) {
   Bytes input = encoded.body;
   plan.generations = {};
   return !encoded.has_context() ||
-         (wire::consume_value(input, plan) &&
+         (wire::consume_value(input, plan) && resolve_round_runs(plan) &&
           (input.size() < sizeof(GenerationRange) || wire::consume_value(input, plan.generations)));
 }
 

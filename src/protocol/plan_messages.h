@@ -73,6 +73,14 @@ auto tie_plan_context(auto& plan) {
 Bytes encode_plan_context(const PlanReply& plan, Buffer& storage);
 EncodedPlanRequest encode_plan_request(const PlanRequest& request, Buffer& storage);
 
+// Returns PlanRequest::is_bulk of a well-formed request.
+inline bool is_bulk_request(const EncodedPlanRequest& encoded) {
+  return !encoded.body.empty() && encoded.body.front() != std::byte{0};
+}
+// Replaces the indexes in plan.grants with the offsets of plan.round_runs, and clears those. Returns false if
+// an index is out of range.
+[[nodiscard]] bool resolve_round_runs(PlanReply& plan);
+
 // These return false if the input is malformed, and ignore bytes that a later release appends.
 [[nodiscard]] bool decode_plan_request(const EncodedPlanRequest& encoded, uint64_t request_id,
                                        PlanRequest& request);

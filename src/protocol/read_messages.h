@@ -58,7 +58,7 @@ struct LookupProgress {
   BATCHSTORE_FIELDS(plan_count, has_grants)
 };
 
-// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h.
+// The body of an EncodedPlanRequest is BATCHSTORE_FIELDS, and then cached_items and items as in plan_items.h.
 struct PlanRequest {
   RowKey get_row_key(const PlanItem& item) const {
     return {item.stripe, tables[item.table_index].id, item.slot};
@@ -83,14 +83,19 @@ struct PlanRequest {
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   LookupProgress progress;
-  BATCHSTORE_FIELDS(tables, is_bulk, is_background, progress, refusal_count, cache_id, change_log_id,
-                    cache_cursor, cache_read_index, cached_items, items, excluded, allows_copies,
-                    excluded_servers)
+  BATCHSTORE_FIELDS(is_bulk, tables, is_background, progress, refusal_count, cache_id, change_log_id,
+                    cache_cursor, cache_read_index, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {
   uint32_t position : 10 = 0;
   uint32_t round_offset : 22 = 0;
+};
+
+// Consecutive round offsets.
+struct RoundRun {
+  uint32_t round_offset : 22 = 0;
+  uint32_t count : 10 = 0;
 };
 
 // Names the hot copies of one row for as long as one leader tracks that row's commits. Random, and never 0.
@@ -165,13 +170,16 @@ struct PlanReply {
   // Per item. 0: in copy_grants, not decodable without the down and excluded servers, or awaiting recovery.
   std::vector<uint16_t> set_sizes;
   std::vector<Grant> grants;
+  // Empty after decode_plan. On the wire, if it is not, each Grant::round_offset is an index into these
+  // offsets.
+  std::vector<RoundRun> round_runs;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
   PositionSet readable;                // A hedge may read these positions, with the read index and the pins.
   // Of the planned and the unchanged rows, with kOk and kBusy.
   GenerationRange generations;
   BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, wait_rounds, set_sizes, grants,
-                    pins, copy_grants)
+                    round_runs, pins, copy_grants)
 };
 
 struct ReadItem {

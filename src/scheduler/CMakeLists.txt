@@ -1,1 +1,1 @@
-add_module(scheduler batchstore_code)
+add_module(scheduler batchstore_code batchstore_protocol)

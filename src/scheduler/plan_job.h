@@ -24,7 +24,7 @@ struct CopyRead {
   uint32_t wait = 0;          // In rounds. It is below round_offset if the read overtakes others.
 };
 
-// Consecutive rounds of one position.
+// Up to 64 consecutive rounds of one position.
 struct GrantRun {
   Position position = 0;
   uint32_t round_offset = 0;

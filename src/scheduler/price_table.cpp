@@ -55,6 +55,17 @@ void PriceTable::refresh_min_price() {
   min_price_ = std::bit_cast<float>(min_bits);
 }
 
+void PriceTable::count_affordable_reads(float price_limit, std::span<uint32_t> counts) const {
+  const PriceCurve& curve = this->*curve_;
+  const auto step_count = static_cast<uint64_t>(std::ranges::upper_bound(curve, price_limit) - curve.begin());
+  const uint64_t end = std::min(step_count * step_rounds_, uint64_t{deadline_} + 1);
+  for (Position position = 0; position < prices_.size(); ++position) {
+    const uint64_t wait = waits_[position] + uint64_t{penalties_[position]} * step_rounds_;
+    counts[position] =
+        prices_[position] <= price_limit ? static_cast<uint32_t>(end - std::min(wait, end)) : 0;
+  }
+}
+
 void PriceTable::exclude_position(Position position) { prices_[position] = kUnavailablePrice; }
 
 }  // namespace batchstore

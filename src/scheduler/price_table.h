@@ -35,6 +35,8 @@ class PriceTable {
   void update_price(Position position) {
     prices_[position] = get_price(waits_[position] + penalties_[position] * step_rounds_);
   }
+  // Sets, by position, how many more reads it takes before its price passes `price_limit`.
+  void count_affordable_reads(float price_limit, std::span<uint32_t> counts) const;
   void exclude_position(Position position);
 
   std::span<const float> get_prices() const { return prices_; }

@@ -9,13 +9,21 @@
 
 namespace batchstore {
 
+struct SetCounts {
+  uint32_t direct_count = 0;
+  uint32_t coded_count = 0;
+};
+
+SetCounts count_sets(std::span<const uint16_t> set_sizes);
+
 // The sets of a job's requests, except those that are left to the scheduler.
 struct SetDraft {
   std::vector<uint32_t> kept_requests;  // Their indexes, in increasing order.
   std::vector<uint32_t> kept_offsets;   // For each of them: where in `grants` its set belongs.
   std::vector<uint16_t> set_sizes;      // Per request, and 0 for the kept ones.
-  // Grant::round_offset is the number of earlier grants of the same position, or 0 without a read budget.
+  // Grant::round_offset is an index into the rounds of PlanJob::drafted_runs, or 0 without a read budget.
   std::vector<Grant> grants;
+  SetCounts counts;  // Of set_sizes.
 };
 
 class SetDrafter {
@@ -33,7 +41,10 @@ class SetDrafter {
   void draft_sets(PlanJob& job, SetDraft& draft);
 
  private:
-  void choose_sets(PlanJob& job, SetDraft& draft);
+  // Takes the direct reads that need no search, and lists the other requests in searched_requests_.
+  void count_direct_reads(const PlanJob& job, SetDraft& draft, std::span<uint32_t> counts);
+  void search_sets(const PlanJob& job, SetDraft& draft, std::span<uint32_t> counts);
+  void list_grants(const PlanJob& job, SetDraft& draft);
 
   std::optional<UnbudgetedPlanner> unbudgeted_planner_;
   std::optional<SetSelector> selector_;
@@ -41,22 +52,16 @@ class SetDrafter {
   PositionSet down_;
   std::vector<uint32_t> backlogs_;
   uint64_t job_count_ = 0;
+  // The rest is valid during one draft.
+  std::vector<uint32_t> direct_limits_;  // By position.
+  std::vector<uint32_t> next_indexes_;   // By position.
+  std::vector<uint32_t> searched_requests_;
+  std::vector<Position> searched_members_;  // Their sets, concatenated.
 };
 
-// Joins a draft and the scheduler's result for its job.
-class DraftMerger {
- public:
-  // `plan` has the sets and copy grants of the kept requests. Afterwards it has those of all requests.
-  // Consumes `draft`.
-  void merge_draft(SetDraft& draft, const PlanJob& job, PlanReply& plan);
-
- private:
-  void assign_rounds(const PlanJob& job, std::span<Grant> grants);
-
-  // Kept only for their capacity.
-  std::vector<uint32_t> first_indexes_;  // By position, into offsets_.
-  std::vector<uint32_t> offsets_;
-  std::vector<Grant> grants_;
-};
+// `plan` has the scheduler's sets and copy grants for the kept requests of `job`. Afterwards it has those of
+// all requests, with PlanReply::round_runs. Consumes `draft`, and reads it only to move it unless requests
+// were kept.
+void merge_draft(SetDraft& draft, const PlanJob& job, PlanReply& plan);
 
 }  // namespace batchstore

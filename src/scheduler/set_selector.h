@@ -21,13 +21,18 @@ class SetSelector {
  public:
   explicit SetSelector(std::shared_ptr<const Layout> layout);
 
+  // Up to this price, a request's own position needs no search.
+  float get_direct_price_limit(float min_price) const {
+    return is_replicated_ ? 0 : min_coded_size_ * min_price;
+  }
+
   // Returns the set with the least sum of `prices`, the smaller one on a tie, or an empty span if the symbol
   // is not decodable. `min_price` is a lower bound on `prices`. The span is valid until the next call.
   // No price may fall between calls with the same nonzero `job_number`. A repeated request then stops at the
   // first set within one step of the least price of its size.
   std::span<const Position> select_set(SymbolRequest request, std::span<const float> prices, float min_price,
                                        uint64_t job_number = 0) {
-    if (!is_replicated_ && prices[request.position] <= min_coded_size_ * min_price) {
+    if (prices[request.position] <= get_direct_price_limit(min_price)) {
       direct_set_ = request.position;
       return {&direct_set_, 1};
     }

@@ -155,7 +155,7 @@ absl::Status CoordinatorNode::start_program(Process& process) {
                                      process.get_metadata(),
                                      LogStampTable(log_stamps_)};
   const PlannerThreadOptions& options = get_context().planners;
-  if (options.drafts_all_requests) environment.min_draft_bytes = 1;
+  if (options.drafts_all_requests) environment.min_draft_bytes = 0;
   planners_.clear();
   while (planners_.size() < options.thread_count) {
     const uint64_t seed = static_cast<uint64_t>(process.get_runtime().get_time().count()) + planners_.size();

@@ -9,6 +9,7 @@
 #include <array>
 #include <random>
 
+#include "protocol/plan_messages.h"
 #include "scheduler/round_scheduler.h"
 #include "scheduler/set_drafter.h"
 
@@ -88,7 +89,8 @@ class CheckedScheduler {
     drafter.draft_sets(rest, draft);
     scheduler_.plan_round(round, std::array{&rest});
     PlanReply plan{.set_sizes = rest.set_sizes, .grants = rest.grants};
-    if (is_admitted(rest)) DraftMerger().merge_draft(draft, rest, plan);
+    if (is_admitted(rest)) merge_draft(draft, rest, plan);
+    ASSERT_TRUE(resolve_round_runs(plan));
     job.retry_after_rounds = rest.retry_after_rounds;
     job.wait_rounds = rest.wait_rounds;
     job.set_sizes = plan.set_sizes;
