@@ -1,6 +1,23 @@
 #include "coordinator/commit_service.h"
 
+#include "protocol/write_messages.h"
+
 namespace batchstore {
+namespace {
+
+// A commit is stable on its holders after about four heartbeats: they learn of it, sync that, report the
+// sync, and learn the stable index. So the commits that are not stable take about a quarter of each limit.
+constexpr uint64_t kHeartbeatsPerLimit = 16;
+
+}  // namespace
+
+bool CommitService::needs_early_heartbeats(const GroupState& group) const {
+  const Limits& limits = group.config.limits;
+  // Heartbeats stay a small share of the leader's work, however low the limits.
+  return commit_count_ >= group.sessions.size() &&
+         (commit_count_ * kHeartbeatsPerLimit >= limits.unstable_commits ||
+          retained_bytes_ * kHeartbeatsPerLimit >= limits.retained_delta_bytes * group.sessions.size());
+}
 
 void CommitService::handle_request(GroupState& group, ConnectionId connection, CommitRequest request) {
   if (request.epoch != group.view.epoch) return;  // I4: the rows may have another primary by now.
@@ -24,6 +41,10 @@ void CommitService::handle_request(GroupState& group, ConnectionId connection, C
     const CommitDecision decision = group.commit_unit(unit, context_.get_time());
     if (decision == CommitDecision::kCommitted) {
       context_.status.commits += unit.entries.size();
+      commit_count_ += unit.entries.size();
+      const RowKey& row = unit.entries.front().row;
+      retained_bytes_ += unit.entries.size() * group.tables.get_holders(row).size() *
+                         (group.tables.find_table(row.table)->record_bytes + kWriteOverheadBytes);
       reply.units.push_back({.sequence = unit.sequence, .first_index = first_index});
     } else if (decision == CommitDecision::kDeferred) {
       request.units.push_back(std::move(unit));

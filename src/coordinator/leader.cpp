@@ -96,6 +96,7 @@ void Leader::run_tick(uint64_t tick) {
   monitor_.update_failed_members();
   group_.lagging = monitor_.get_lagging();
   group_.advance_watermarks(context_.get_time());
+  commits_.reset_volume();
   apply_events();
   if (is_deposed()) return;
   witnesses_.check_links(confirmer_.take_sequence());
@@ -329,6 +330,21 @@ void Leader::send_heartbeats(const PositionSet& positions) {
   }
 }
 
+void Leader::send_early_heartbeats() {
+  BATCHSTORE_PROBE("leader.early_heartbeats");
+  commits_.reset_volume();
+  group_.advance_watermarks(context_.get_time());
+  accepts_writes_ = group_.accepts_writes() && !handover_deadline_;
+  for (const Position position : group_.joined) {
+    MemberSession& session = group_.sessions[position];
+    if (session.connection == 0 || session.reply.number != session.heartbeat_count) continue;
+    // Rounds are reserved per heartbeat interval.
+    const uint32_t reserved_round_demand = std::exchange(session.reply.rounds.reserved_round_demand, 0);
+    send_heartbeat(position);
+    session.reply.rounds.reserved_round_demand = reserved_round_demand;
+  }
+}
+
 void Leader::send_heartbeat(Position position) {
   MemberSession& session = group_.sessions[position];
   const bool is_answered = session.reply.number == session.heartbeat_count;
@@ -390,6 +406,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
     case MessageType::kCommitRequest:
       return dispatch_message<CommitRequest>(frame, [&](auto& request) {
         commits_.handle_request(group_, group_.sessions[*position].connection, std::move(request));
+        if (commits_.needs_early_heartbeats(group_)) send_early_heartbeats();
         dispatcher_.resume_planning();
       });
     case MessageType::kHeartbeatReply:

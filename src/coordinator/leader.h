@@ -60,6 +60,8 @@ class Leader {
   void contact_server(ServerId server);
   LeaderStamp make_leader_stamp() const;
   void send_heartbeats(const PositionSet& positions);
+  // Lets the stable index keep up with heavy writes.
+  void send_early_heartbeats();
   void send_heartbeat(Position position);
   void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
   void handle_catalog_request(ConnectionId connection, const CatalogRequest& request);

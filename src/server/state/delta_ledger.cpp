@@ -419,18 +419,16 @@ bool DeltaLedger::build_stable_symbol(const TableEntry& table, StripeId stripe, 
 }
 
 void DeltaLedger::queue_fold(Stripes::iterator stripe, Duration time) {
-  if (std::exchange(stripe->second.awaits_fold, true)) return;
-  if (fold_queue_.empty() || fold_queue_.back().first <= time) {
-    fold_queue_.emplace_back(time, stripe->first);
-  } else {
-    fold_queue_.emplace(fold_queue_.begin() + static_cast<ptrdiff_t>(count_folds(time)), time, stripe->first);
-  }
+  if (!std::exchange(stripe->second.awaits_fold, true)) fold_queue_[time].push_back(stripe->first);
 }
 
 std::optional<StripeKey> DeltaLedger::pop_fold(Duration time) {
-  while (!fold_queue_.empty() && fold_queue_.front().first <= time) {
-    const StripeKey stripe = fold_queue_.front().second;
-    fold_queue_.pop_front();
+  while (!fold_queue_.empty() && fold_queue_.begin()->first <= time) {
+    std::vector<StripeKey>& stripes = fold_queue_.begin()->second;
+    const StripeKey stripe = stripes.back();
+    stripes.pop_back();
+    if (stripes.size() >= kPrefetchDistance) stripes_.prefetch(stripes[stripes.size() - kPrefetchDistance]);
+    if (stripes.empty()) fold_queue_.erase(fold_queue_.begin());
     if (has_deltas(stripe)) return stripe;
   }
   return std::nullopt;
@@ -448,10 +446,10 @@ void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
 }
 
 size_t DeltaLedger::count_folds(Duration time) const {
-  if (fold_queue_.empty() || fold_queue_.back().first <= time) return fold_queue_.size();
-  return static_cast<size_t>(std::partition_point(fold_queue_.begin(), fold_queue_.end(),
-                                                  [&](const auto& fold) { return fold.first <= time; }) -
-                             fold_queue_.begin());
+  size_t count = 0;
+  for (auto entry = fold_queue_.begin(); entry != fold_queue_.end() && entry->first <= time; ++entry)
+    count += entry->second.size();
+  return count;
 }
 
 }  // namespace batchstore

@@ -2,11 +2,10 @@
 // Pure: Replica logs each change, and repeats it when it replays the log.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
-
-#include <deque>
 
 #include "node/table_directory.h"
 #include "server/state/log_records.h"
@@ -138,7 +137,8 @@ class DeltaLedger {
   std::vector<std::shared_ptr<DeltaBatch>> unstable_batches_;  // They include all CommitState::kCommitted.
   mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
   CommitSet missing_commits_;
-  std::deque<std::pair<Duration, StripeKey>> fold_queue_;
+  // By the time from which they wait. All stripes that become stable together have one entry.
+  absl::btree_map<Duration, std::vector<StripeKey>> fold_queue_;
   WriteHistory history_;
   uint64_t retained_bytes_ = 0;
   CommitIndex retired_index_ = 0;

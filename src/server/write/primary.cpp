@@ -131,6 +131,7 @@ void Primary::queue_row(Row& row) {
 }
 
 void Primary::start_epoch(bool is_continuous) {
+  forget_admissions();
   // Epochs repeat after a cold copy is put back, so a fixed start would give one version to two values.
   version_counter_ = context_.environment.runtime.generate_random() % (kCounterRenewalThreshold / 2);
   for (auto& recent : recent_records_) {
@@ -153,6 +154,7 @@ void Primary::start_epoch(bool is_continuous) {
 }
 
 void Primary::resume_blocked_rows() {
+  forget_admissions();
   for (Row* row : std::exchange(blocked_rows_, {})) {
     if (row->phase == Phase::kBlocked) queue_row(*row);
   }
@@ -181,6 +183,7 @@ bool Primary::has_capacity() const {
 }
 
 void Primary::advance_rows() {
+  forget_admissions();
   const Duration now = context_.get_time();
   while (!merging_rows_.empty() && merging_rows_.begin()->first <= now) {
     Row& row = *merging_rows_.extract(merging_rows_.begin()).mapped();
@@ -202,7 +205,7 @@ void Primary::advance_rows() {
       paced_rows_.push_back(&row);
       start_paced_rows(now);
     } else if (is_admitted && load_records(row)) {
-      make_loaded(row, now);
+      make_loaded(row);
     }
   }
   if (loading_count_ == 0 || loaded_rows_deadline_ <= now) start_units(now);
@@ -220,14 +223,15 @@ void Primary::start_paced_rows(Duration now) {
     pacing_time_ = pacer.get_start_time();
     if (pacing_time_ > now) return BATCHSTORE_PROBE("primary.batch_paced");
     if (!admit_row(row, now)) continue;
-    if (load_records(row)) make_loaded(row, now);
+    if (load_records(row)) make_loaded(row);
     pacer.record_start(now);
   }
 }
 
-void Primary::make_loaded(Row& row, Duration now) {
+void Primary::make_loaded(Row& row) {
   set_phase(row, Phase::kLoaded);
-  if (loaded_rows_.empty()) loaded_rows_deadline_ = now + context_.get_timing().get_retry_delay();
+  if (loaded_rows_.empty())
+    loaded_rows_deadline_ = context_.get_time() + context_.get_timing().get_retry_delay();
   loaded_rows_.push_back(&row);
 }
 
@@ -248,6 +252,12 @@ bool Primary::admit_row(Row& row, Duration now) {
     return false;
   }
   const TableId state_table = row.writes.front().request->operation.get_state_table();
+  const Admission admission{admission_generation_, row.key.table, state_table, row.row_class};
+  Admission& known =
+      admissions_[mix_bits(uint64_t{row.key.table} << 32U | row.row_class) % admissions_.size()];
+  const bool has_blocked_rows = !context_.session.get_admission().undecided_rows.empty() ||
+                                !context_.state.get_ledger().get_missing_commits().empty();
+  if (known == admission && !has_blocked_rows) return true;
   const RowKey state_key{row.key.stripe, state_table, row.key.slot};
   ReplyCode code = check_row(context_, row.key);
   // On their retry, check_operation tells the writes of the dropped state from the others.
@@ -259,7 +269,10 @@ bool Primary::admit_row(Row& row, Duration now) {
     fail_row(row, code);
     return false;
   }
-  if (replicator_.can_write(row.key) && (state_table == 0 || replicator_.can_write(state_key))) return true;
+  if (replicator_.can_write(row.key) && (state_table == 0 || replicator_.can_write(state_key))) {
+    known = admission;
+    return true;
+  }
   set_phase(row, Phase::kBlocked);
   blocked_rows_.push_back(&row);
   return false;
@@ -308,8 +321,7 @@ void Primary::finish_load(const RowLoader::Load& load, Bytes record) {
   if (load.key != row.key) row.records.state_table = load.key.table;
   const bool needs_state =
       row.writes.front().request->operation.get_state_table() != 0 && load.key == row.key;
-  const Duration now = context_.get_time();
-  if (!needs_state || (admit_row(row, now) && load_records(row))) make_loaded(row, now);
+  if (!needs_state || (admit_row(row, context_.get_time()) && load_records(row))) make_loaded(row);
 }
 
 void Primary::start_units(Duration now) {
@@ -395,6 +407,7 @@ void Primary::start_unit() {
         edited_rows_.size() == 1 && edited_rows_.front()->writes.front().request->is_single_row_call;
     replicator_.replicate_deltas(editor_.get_deltas(), is_lone, make_callback(edited_rows_));
     editor_.clear_deltas();
+    forget_admissions();  // The unit has taken disk space.
   }
   if (refused_rows_.empty()) return;
   // A refusal reveals the row's state too, so a deposed primary must not give one.

@@ -69,6 +69,16 @@ class Primary {
     auto operator<=>(const WaitingRow&) const = default;
   };
 
+  // A row's checks give the same result for the other rows of its class, until the next forget_admissions.
+  struct Admission {
+    uint64_t generation = 0;
+    TableId table = 0;
+    TableId state_table = 0;
+    RowClass row_class = 0;
+    bool operator==(const Admission&) const = default;
+  };
+
+  void forget_admissions() { ++admission_generation_; }
   bool has_writable_row(TableId table, std::span<const RowWrite> writes) const;
   // Answers the queued writes of the rows that cannot be written with kBusy. Batches in flight continue.
   void refuse_blocked_writes();
@@ -77,7 +87,7 @@ class Primary {
   Row& allocate_row(RowId id);
   void make_waiting(Row& row, uint64_t turn_offset = 0);
   void queue_row(Row& row);
-  void make_loaded(Row& row, Duration now);
+  void make_loaded(Row& row);
   void schedule_progress(Duration time);
   void advance_rows();
   void start_paced_rows(Duration now);
@@ -136,6 +146,8 @@ class Primary {
   // Direct-mapped. Nobody else writes these rows. Keeping them spares the token of a hot row's busiest
   // server.
   std::array<std::pair<RowId, RowRecords>, 128> recent_records_;
+  std::array<Admission, 512> admissions_;  // Direct-mapped.
+  uint64_t admission_generation_ = 1;
   uint64_t last_load_id_ = 0;
   uint32_t version_counter_ = 0;
   Version min_shared_version_ = 0;  // The lowest that the current start_units has chosen.

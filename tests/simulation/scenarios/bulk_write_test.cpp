@@ -1,6 +1,7 @@
 // What a large write costs in messages, and what it costs other calls.
 #include <numeric>
 
+#include "protocol/replication_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -49,6 +50,45 @@ TEST_F(BulkWrite, CostsEachPairOfServersOnePrepare) {
   EXPECT_EQ(frame_counts[MessageType::kPrepare], 7 * 3);  // All rows of a primary have the same holders.
   EXPECT_LE(frame_counts[MessageType::kCommitRequest], 7 * 3);
   EXPECT_LE(frame_counts[MessageType::kWriteReply], 7 * 3);
+}
+
+TEST_F(BulkWrite, OnReplicasCommitsOneUnitPerRowClass) {
+  start_cluster_with_small_rows({.code = "replica3", .layout_server_count = 3});
+  size_t unit_count = 0;
+  size_t entry_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (CommitRequest request; decode_message(info.frame, request)) {
+      unit_count += request.units.size();
+      for (const CommitUnit& unit : request.units) entry_count += unit.entries.size();
+    }
+    return FrameAction::kDeliver;
+  });
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, list_ids(0, 900))), ErrorCode::kOk);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(entry_count, 900);
+  EXPECT_LE(unit_count, cluster_->layout->get_parameters().pattern_count);
+}
+
+TEST_F(BulkWrite, IsAppliedOnceAlthoughItHasMoreRowsThanTheHistoryHasEntries) {
+  start_cluster_with_small_rows(
+      {.code = "replica3", .layout_server_count = 3, .limits = {.deduplication_capacity = 512}});
+  intercept_frames(MessageType::kWriteReply, FrameAction::kHold);
+  const PendingCall add = start_write(WriteKind::kAdd, list_ids(0, 1500));
+  wait_until([&] { return cluster_->find_leader(0)->get_status().commits >= 1500; });
+  restart_cluster_after_power_loss();
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("primary.retry_deduplicated"), 512);
+  EXPECT_EQ(wait_for_call(start_read(list_ids(0, 1500), 1)), ErrorCode::kOk);
+}
+
+TEST_F(BulkWrite, IsNotLimitedToTheUnstableCommitsPerTwoHeartbeatIntervals) {
+  start_cluster_with_small_rows(
+      {.code = "replica3", .layout_server_count = 3, .limits = {.unstable_commits = 2048}});
+  const Duration start_time = cluster_->world.events.get_time();
+  for (int64_t first_id = 0; first_id < 20'000; first_id += 200)
+    ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, list_ids(first_id % 4000, 200))), ErrorCode::kOk);
+  EXPECT_LT(cluster_->world.events.get_time() - start_time, 20'000 / 2048 * 100ms);
 }
 
 TEST_F(BulkWrite, LeavesLookupsWithinTheLatencyBound) {
