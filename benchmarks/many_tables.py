@@ -1,9 +1,9 @@
 """Times `get_many` of 1,000 ids that are spread over 1 to 1,000 tables. Needs the installed package.
 
-Prints the median time of a call in ms, and the CPU time of this process per call.
+Prints the median time of a call in ms, and its CPU time in the calling thread and in the I/O thread. With
+new ids, more tables also mean more rows, which the servers have not cached. Repeated ids leave that out.
 """
 
-import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,19 +30,25 @@ def create_table(client: batchstore.Client, table_index: int) -> batchstore.Tabl
     return table
 
 
-def measure_lookups(client: batchstore.Client, tables: list[batchstore.Table]) -> str:
+def read_clocks() -> np.ndarray:
+    return np.array([time.perf_counter(), time.thread_time(), time.process_time()])
+
+
+def measure_lookups(client: batchstore.Client, tables: list[batchstore.Table], repeats_ids: bool) -> str:
     random = np.random.default_rng()
     samples = []
     deadline = time.monotonic() + SECONDS
     while time.monotonic() < deadline:
-        lookups = list(zip(tables, np.array_split(random.permutation(ID_COUNT), len(tables)), strict=True))
-        start_time, start_cpu_time = time.perf_counter(), time.process_time()
+        all_ids = np.arange(ID_COUNT) if repeats_ids else random.permutation(ID_COUNT)
+        lookups = list(zip(tables, np.array_split(all_ids, len(tables)), strict=True))
+        start_times = read_clocks()
         results = client.get_many(lookups)
-        samples.append((time.perf_counter() - start_time, time.process_time() - start_cpu_time))
+        samples.append(read_clocks() - start_times)
         for table_index, ((_, ids), rows) in enumerate(zip(lookups, results, strict=True)):
             assert np.array_equal(rows, make_rows(table_index, ids)), f"wrong rows of table {table_index}"
-    wall_ms, cpu_ms = (1000 * statistics.median(column) for column in zip(*samples, strict=True))
-    return f"{len(tables)} tables: {wall_ms:.2f} ms, CPU {cpu_ms:.2f} ms"
+    wall_ms, caller_ms, process_ms = 1000 * np.median(samples, axis=0)
+    case = f"{len(tables)} tables, {'repeated' if repeats_ids else 'new'} ids"
+    return f"{case}: {wall_ms:.2f} ms, CPU {caller_ms:.2f} + {process_ms - caller_ms:.2f} ms"
 
 
 def main() -> None:
@@ -53,8 +59,9 @@ def main() -> None:
         ThreadPoolExecutor(8) as pool,
     ):
         tables = list(pool.map(lambda index: create_table(client, index), range(max(TABLE_COUNTS))))
-        for table_count in TABLE_COUNTS:
-            print(measure_lookups(client, tables[:table_count]), flush=True)
+        for repeats_ids in (False, True):
+            for table_count in TABLE_COUNTS:
+                print(measure_lookups(client, tables[:table_count], repeats_ids), flush=True)
 
 
 if __name__ == "__main__":

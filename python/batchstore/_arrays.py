@@ -96,7 +96,7 @@ def contains_bool(values: Any) -> bool:
 
 
 def convert_ids(ids: Any) -> NDArray[np.int64]:
-    if is_tensor(ids):
+    if type(ids) is not np.ndarray and is_tensor(ids):
         ids = convert_to_array("ids", ids)
     if type(ids) is np.ndarray and ids.dtype is _INT64 and ids.flags.carray:
         return ids

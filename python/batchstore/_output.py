@@ -14,6 +14,8 @@ from batchstore.errors import ArgumentTypeError, InvalidArgumentError
 class Output:
     """The extension module writes to `buffer`. After it has finished, get_rows returns the result."""
 
+    __slots__ = ("_rows", "buffer")
+
     def __init__(self, rows: Array, buffer: NDArray[Any]) -> None:
         self._rows = rows
         self.buffer = buffer

@@ -33,6 +33,8 @@ from batchstore.table_requests import Lookup, Write, convert_writes
 
 NamedSnapshots = Mapping[Table, str] | Iterable[tuple[Table, str]]
 
+_LOOKUP_DEFAULTS: tuple[Any, ...] = tuple(Lookup._field_defaults.values())
+
 
 def _convert_snapshots(snapshots: NamedSnapshots) -> list[tuple[_native.Table, str]]:
     pairs = snapshots.items() if isinstance(snapshots, Mapping) else snapshots
@@ -262,18 +264,26 @@ class Client(Connection):
     def _start_lookups(
         self, lookups: Iterable[Lookup], timeout: float | None, *, is_blocking: bool
     ) -> tuple[_native.Operation, list[Output]]:
+        handles = self._get_handles()
+        find_native_table = handles.tables.get
         requests, outputs = [], []
-        for lookup in check_iterable("lookups", lookups):
+        for lookup in check_iterable("lookups", lookups):  # A call may have thousands, so this loop is tuned.
             if not isinstance(lookup, tuple) or len(lookup) not in (2, 3, 4):
                 raise ArgumentTypeError(
                     "each element of lookups must be a tuple (table, ids[, out[, uses_cache]])"
                 )
-            table, ids, out, uses_cache = Lookup(*lookup)
-            id_array = convert_ids(ids).copy()
-            outputs.append(check_type("table", table, Table)._prepare_output(id_array, is_tensor(ids), out))
-            requests.append((table._get_native_table(), id_array, outputs[-1].buffer, None, bool(uses_cache)))
-        client = self._get_handles().client
-        return _native.start_lookups(client, requests, convert_timeout(timeout), is_blocking), outputs
+            fields: tuple[Any, ...] = lookup + _LOOKUP_DEFAULTS[len(lookup) - 2 :]
+            table, ids, out, uses_cache = fields
+            if type(table) is not Table:
+                check_type("table", table, Table)
+            id_array = convert_ids(ids)
+            as_tensor = id_array is not ids and is_tensor(ids)
+            id_array = id_array.copy()
+            output = table._prepare_output(id_array, as_tensor, out)
+            outputs.append(output)
+            native_table = find_native_table(table) or table._get_native_table()
+            requests.append((native_table, id_array, output.buffer, None, bool(uses_cache)))
+        return _native.start_lookups(handles.client, requests, convert_timeout(timeout), is_blocking), outputs
 
 
 def connect(
