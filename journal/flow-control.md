@@ -223,3 +223,26 @@ The servers' core was fully used, and the leader answered thousands of plans wit
 | None | 56 to 62 | 69 to 103%, median 94% | 0 |
 
 So the leader and the clients' windows both control the same queues. [The cause and the fix](bug-withheld-rounds-cost-throughput.md) have their own entry.
+
+## A pause is not a queue
+
+[On separate machines](where-the-time-goes-after-runs.md#beyond-it), lookups waited for seconds in the clients while the machines were half idle. The window followed each plan's slowest read,
+and a plan that reads hundreds of servers nearly always meets a paused one. The simulator reproduces it at 35% of the tokens:
+
+    simulated_goodput WORKLOAD --read-budget 5000 --rounds 20000 --servers 240 --gateways 2 --load 0.35 --round-trip-ms 20 --server-pauses 0.1 --max-pause-ms 150
+
+Case (a) is `zipf0.6-batch4096 --workers 12`. Case (b) adds `--client-pauses 0.2 --planner-pauses 0.1`, and (c) is (b) with `zipf1.1 --workers 60`. Cells are the p99 in ms, for seed 1.
+A peer's **standing** latency is its lowest over two round trips. The last column counts the failures of `ResourceOverload` in 192 tests.
+
+| the window follows | a | b | c | failures |
+|---|---|---|---|---|
+| The slowest read | 1,376 | 2,572 | 4,620 | 0 |
+| The standing latencies of the leader and the slowest server | 369 | 573 | 346 | 4 of the first 24 |
+| The slowest read, but without a decrease unless those show a queue | 451 | 844 | 881 | 5 |
+| ... unless they show half the target | 1,204 | 2,408 | 2,802 | 1 |
+| **The plan's latency, and the higher of the reads' mean and the slowest standing latency** | 389 | 557 | 365 | 0 |
+
+Standing latencies alone react one round trip late. That was too late where all reads share the queue, as on the client's link, and the mean shows such a queue at once.
+The change has not run on separate machines, where some servers were probably slow for longer than a round trip.
+
+In 300 tests of `ResourceOverload` on later code, seed 43 fails under both the first and the last rule: 16% of its failed lookups time out instead of getting BUSY.

@@ -25,6 +25,7 @@ struct Workload {
 
 const std::map<std::string, Workload> kWorkloads = {
     {"uniform", {.zipf_exponent = 0}},
+    {"zipf0.6-batch4096", {.zipf_exponent = 0.6, .batch_size = 4096}},
     {"zipf0.99", {.zipf_exponent = 0.99}},
     {"zipf0.99-batch8", {.zipf_exponent = 0.99, .batch_size = 8}},
     {"zipf0.99-batch1", {.zipf_exponent = 0.99, .batch_size = 1}},

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "common/types.h"
 
@@ -23,6 +24,26 @@ class BaseLatency {
   Duration value_{};
   Duration period_minimum_{};
   Duration period_end_ = Duration::min();
+};
+
+// The lowest latency of one peer in the present round trip and the one before. A pause of the peer delays
+// the requests of only one round trip, while a queue delays those of both.
+class StandingLatency {
+ public:
+  // For a request that was sent at `send_time` and answered at `now`. Returns the new value.
+  Duration add_sample(Duration send_time, Duration now, Duration latency) {
+    if (send_time >= round_trip_start_) {
+      round_trip_start_ = now;
+      previous_minimum_ = std::exchange(minimum_, latency);
+    }
+    minimum_ = std::min(minimum_, latency);
+    return std::min(minimum_, previous_minimum_);
+  }
+
+ private:
+  Duration round_trip_start_ = Duration::min();
+  Duration minimum_ = Duration::max();
+  Duration previous_minimum_{};
 };
 
 // Returns the factor, from 1/2 to 2, by which a window should change in one round trip, if work queued for

@@ -394,9 +394,9 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
   if (!attempt.is_hedge && ends_run) {
     const Duration now = context_.runtime.get_time();
     const Duration latency = now - batch.plan.arrival_time;
-    const Duration round_time =
-        std::ranges::max(batch.get_reads(attempt), {}, &SymbolRead::round_time).round_time;
-    batch.get_flow().record_row(now, batch.plan.timing, latency, round_time - batch.plan.arrival_time);
+    const SymbolRead last_read = std::ranges::max(batch.get_reads(attempt), {}, &SymbolRead::round_time);
+    batch.get_flow().record_row(now, batch.plan.timing, last_read.source.server, latency,
+                                last_read.round_time - batch.plan.arrival_time);
   }
   cache_.store_row(batch, attempt, content);
   batch.complete_target(attempt, content);

@@ -44,10 +44,17 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
           .row_count = plan.row_count};
 }
 
-void ReadFlow::record_row(Duration now, PlanTiming& timing, Duration latency, Duration round_delay) {
+void ReadFlow::record_row(Duration now, PlanTiming& timing, ServerId server, Duration latency,
+                          Duration round_delay) {
   read_base_.add_sample(now, latency);
-  update_quantile(timing.read_count, latency - round_delay);
-  timing.slowest_read = std::max(timing.slowest_read, latency - round_delay);
+  const Duration sample = latency - round_delay;
+  update_quantile(timing.read_count, sample);
+  if (server >= server_latencies_.size()) server_latencies_.resize(server + 1);
+  timing.slowest_read = std::max(timing.slowest_read, sample);
+  timing.slowest_standing_read = std::max(timing.slowest_standing_read,
+                                          server_latencies_[server].add_sample(now - latency, now, sample));
+  timing.latency_sum += sample;
+  ++timing.sample_count;
 }
 
 // The steps up and down cancel when kLatencyQuantile of the samples are below the estimate. The reads of one
@@ -60,16 +67,17 @@ void ReadFlow::update_quantile(size_t read_count, Duration latency) {
 }
 
 void ReadFlow::record_batch(const PlanTiming& timing) {
-  const Duration latency = timing.slowest_read;
+  const Duration latency =
+      std::max(timing.slowest_standing_read, timing.latency_sum / std::max<int64_t>(timing.sample_count, 1));
   const Duration queue_delay =
       timing.plan_queue_delay + std::max(latency - read_base_.get_value(), Duration{});
   const double factor = compute_window_factor(queue_delay, timing.target_delay,
                                               plan_base_.get_value() + read_base_.get_value());
   window_.record_completion(timing.row_count, std::min(factor, timing.max_window_factor));
   if (timing.read_count == 0) return;
-  last_batch_ = latency;
+  last_batch_ = timing.slowest_read;
   plan_delay_mean_ += (timing.plan_queue_delay - plan_delay_mean_) / 8;
-  batch_mean_ += (latency - batch_mean_) / 8;
+  batch_mean_ += (last_batch_ - batch_mean_) / 8;
 }
 
 Duration ReadFlow::get_hedge_delay() const {

@@ -2,6 +2,8 @@
 // unfinished, and when a read is late or lost. Pure. See journal/flow-control.md.
 #pragma once
 
+#include <vector>
+
 #include "client/flow/congestion_window.h"
 #include "io/network.h"
 #include "protocol/round_range.h"
@@ -16,8 +18,12 @@ struct PlanTiming {
   Duration loss_margin{};
   double max_window_factor = 0;  // What the plan's backlog allows.
   size_t read_count = 0;
-  size_t row_count = 0;     // Cache hits included.
-  Duration slowest_read{};  // After its round.
+  size_t row_count = 0;  // Cache hits included.
+  // The latencies of its answered runs, after their rounds.
+  Duration slowest_read{};
+  Duration slowest_standing_read{};  // By each server's StandingLatency.
+  Duration latency_sum{};
+  int64_t sample_count = 0;
 };
 
 class ReadFlow {
@@ -44,10 +50,12 @@ class ReadFlow {
     size_t row_count = 0;
   };
   PlanTiming record_plan(Duration now, const PlanSample& plan);
-  // A row arrived `latency` after its plan, and was granted a round that started `round_delay` after it.
-  void record_row(Duration now, PlanTiming& timing, Duration latency, Duration round_delay);
-  // No read of a plan is awaited any more. The window follows the slowest that was answered. A mean would let
-  // one server's queue grow without limit, and a lost read may have met a lossy path rather than a queue.
+  // A row arrived from `server`, `latency` after its plan. Its round started `round_delay` after the plan.
+  void record_row(Duration now, PlanTiming& timing, ServerId server, Duration latency, Duration round_delay);
+  // No read of a plan is awaited any more. The window follows the longest queue: one that all reads share
+  // shows in their mean, and one at a single server in its StandingLatency. The slowest read would also count
+  // pauses, and a large cluster always has a paused server. A lost read may have met a lossy path, not a
+  // queue.
   void record_batch(const PlanTiming& timing);
 
   // Returns how long after its round a read is late.
@@ -66,6 +74,7 @@ class ReadFlow {
   CongestionWindow window_;
   BaseLatency plan_base_;
   BaseLatency read_base_;
+  std::vector<StandingLatency> server_latencies_;  // By ServerId.
   Duration polling_period_{};
   bool is_urgent_ = false;  // A deferred read would miss its round.
   size_t queued_row_count_ = 0;

@@ -81,6 +81,34 @@ TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
   EXPECT_GE(serve_windows(3, 120ms + 200ms), row_count);
 }
 
+// Returns the size of a full window after `plan_count` plans on 100 servers. In each, one server is 400 ms
+// late.
+size_t compute_window_size(uint32_t plan_count,
+                           absl::FunctionRef<ServerId(uint32_t plan_index)> get_late_server) {
+  constexpr size_t kRowCount = 1000;
+  ReadFlow flow(kRowCount);
+  flow.get_window().add_open_cost(kRowCount);
+  for (uint32_t index = 0; index < plan_count; ++index) {
+    const Duration start_time = index * 500ms;
+    PlanTiming timing = flow.record_plan(
+        start_time, {.timeout = 5s, .lane = Lane::kBulk, .read_count = 100, .row_count = kRowCount});
+    for (ServerId server = 0; server < 100; ++server) {
+      const Duration latency = server == get_late_server(index) ? 400ms : 1ms;
+      flow.record_row(start_time + latency, timing, server, latency, {});
+    }
+    flow.record_batch(timing);
+  }
+  return flow.get_window().get_size();
+}
+
+TEST(ReadFlowTest, PausesOfChangingServersDoNotShrinkTheWindow) {
+  EXPECT_GE(compute_window_size(8, [](uint32_t plan_index) { return plan_index; }), 1000);
+}
+
+TEST(ReadFlowTest, AQueueAtOneServerShrinksTheWindow) {
+  EXPECT_LE(compute_window_size(8, [](uint32_t /*plan_index*/) { return 7; }), 100);
+}
+
 TEST_F(FlowControl, SlowFirstPlanDoesNotDelayTheDetectionOfALoss) {
   const auto get_loss_margin = [](Duration latency) {
     return ReadFlow(64).record_plan({}, {.latency = latency, .timeout = 5s}).loss_margin;

@@ -11,7 +11,7 @@ class ReplyDeferralTest : public testing::Test {
   int64_t complete_batch(int latency_ms) {
     PlanTiming timing =
         flow_.record_plan({}, {.timeout = std::chrono::seconds(5), .read_count = 1, .row_count = 1});
-    flow_.record_row({}, timing, std::chrono::milliseconds(latency_ms), {});
+    flow_.record_row({}, timing, /*server=*/0, std::chrono::milliseconds(latency_ms), {});
     flow_.record_batch(timing);
     return flow_.get_reply_deferral() / std::chrono::milliseconds(1);
   }
