@@ -102,7 +102,9 @@ struct ImportRequest {
   // it stores total_stripe_count symbols of it.
   bool is_last = false;
   uint64_t total_stripe_count = 0;  // A migration's first request has its estimate, for the space check.
-  BATCHSTORE_FIELDS(table, position, runs, symbols_hash, is_last, total_stripe_count, symbols)
+  bool needs_sync =
+      false;  // The reply waits until the answered requests are durable. More symbols may follow.
+  BATCHSTORE_FIELDS(table, position, runs, symbols_hash, needs_sync, is_last, total_stripe_count, symbols)
 };
 
 inline constexpr size_t kMaxImportWindowBytes = size_t{4} << 20U;

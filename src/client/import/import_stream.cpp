@@ -56,6 +56,13 @@ void ImportStream::flush_symbols() {
   if (phase_ == Phase::kStreaming && buffered_count_ != 0) send_request();
 }
 
+void ImportStream::request_sync() {
+  if (phase_ != Phase::kStreaming) return;
+  request_.needs_sync = true;
+  send_request();
+  request_.needs_sync = false;
+}
+
 void ImportStream::send_last_request(uint64_t symbol_count) {
   if (phase_ != Phase::kStreaming) return;
   phase_ = Phase::kSyncing;

@@ -35,6 +35,8 @@ class ImportStream final : private PeerLink::Observer {
   std::byte* append_symbol(StripeId stripe);
   void flush_if_full();
   void flush_symbols();
+  // Asks the server to make the answered symbols durable, which shortens the wait for the last request.
+  void request_sync();
   // Asks the server to make the table durable, provided that it has `symbol_count` symbols from all parts.
   void send_last_request(uint64_t symbol_count);
   void leave_out(std::string_view cause);

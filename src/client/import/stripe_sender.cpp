@@ -93,6 +93,11 @@ bool StripeSender::is_awaiting_servers() const {
   return std::ranges::any_of(streams_, &ImportStream::is_awaiting_server);
 }
 
+void StripeSender::sync_sent_symbols() {
+  for (ImportStream& stream : streams_) stream.request_sync();
+  progress_time_ = context_.runtime.get_time();
+}
+
 void StripeSender::sync_servers() {
   for (Position position = 0; position < streams_.size(); ++position)
     streams_[position].send_last_request(count_symbols(pattern_stripe_counts_, position));

@@ -30,6 +30,8 @@ class StripeSender {
   StripeSender& operator=(const StripeSender&) = delete;
 
   bool is_awaiting_servers() const;
+  // See ImportStream::request_sync.
+  void sync_sent_symbols();
   // Asks each server to make the table durable. One that lacks a counted stripe is left out.
   void sync_servers();
   // Leaves out the servers that have held up the others for `timeout`, if the group is durable without them.

@@ -172,6 +172,7 @@ void MigrationCall::start_round() {
   for (auto& [group, stripes] : attempt_.stripes) stripes = {};
   attempt_.round_time = get_time();
   attempt_.is_paused = attempt_.policy.should_pause();
+  attempt_.needs_sync = !attempt_.is_paused;
   attempt_.snapshot_name = fmt::format("migration-{:016x}", context_.runtime.generate_random());
   const CreateSnapshots command{
       .snapshots = {{attempt_.sources.front(), attempt_.snapshot_name}},
@@ -301,6 +302,8 @@ Status MigrationCall::finish_copy() {
     // From here on, a server may count as complete, so no stripe can be sent again.
     for (StripeCopier& copier : attempt_.copiers) copier.sync_servers();
     enter_phase(Phase::kSyncing);
+  } else if (std::exchange(attempt_.needs_sync, false) && attempt_.stripe_count != 0) {
+    for (StripeCopier& copier : attempt_.copiers) copier.sync_sent_symbols();
   } else {
     attempt_.policy.record_copy(attempt_.stripe_count, get_time() - attempt_.copy_time);
     enter_phase(Phase::kAwaitingRound);

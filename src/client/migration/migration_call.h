@@ -48,6 +48,8 @@ class MigrationCall final : public Call {
     bool is_paused = false;
     bool is_continuing = false;  // A ContinueMigration is in progress.
     bool is_renewing = false;
+    bool needs_sync =
+        false;  // At the end of this round, so that the sync during the pause has little to write.
     Duration round_time{};
     Duration copy_time{};
     uint64_t stripe_count = 0;  // Of this round.

@@ -51,7 +51,7 @@ bool ImportReceiver::has_space(const TableEntry& table, const ImportRequest& req
   SymbolStore& store = replica_.get_store();
   uint64_t stripe_count = request.symbols.size() / get_received_bytes(table);
   uint64_t stripe_bytes = table.symbol_bytes + kDenseSymbolOverheadBytes;
-  if (request.runs.empty() && !request.is_last) {
+  if (request.runs.empty() && !request.is_last && !request.needs_sync) {
     stripe_count = receives_versions(table) ? request.total_stripe_count : estimate_own_stripe_count(table);
     stripe_count -= std::min(stripe_count, store.get_table_symbol_count(request.table));
     for (const auto& [id, state] : context_.state.get_tables().get_entries()) {
@@ -88,6 +88,11 @@ void ImportReceiver::handle_request(ConnectionId connection, const ImportRequest
   const std::shared_ptr<Stream> stream = entry;
   Response& response = stream->responses.emplace_back(Response{code});
   if (code == ReplyCode::kOk) write_runs(stream, request);
+  if (code == ReplyCode::kOk && request.needs_sync) {
+    ++response.unfinished_write_count;
+    replica_.get_store().sync_imports(request.table,
+                                      [this, stream, &response] { finish_write(stream, response); });
+  }
   if (request.is_last) {
     streams_.erase(key);
     // Symbols are missing if any part left this server out, or if a restart discarded them.
@@ -133,11 +138,14 @@ void ImportReceiver::write_runs(const std::shared_ptr<Stream>& stream, const Imp
             response.code = ReplyCode::kDiskFull;
           }
           --unfinished_write_count_;
-          if (--response.unfinished_write_count == 0 && &response == &stream->responses.front()) {
-            send_responses(stream);
-          }
+          finish_write(stream, response);
         });
   }
+}
+
+void ImportReceiver::finish_write(const std::shared_ptr<Stream>& stream, Response& response) {
+  if (--response.unfinished_write_count == 0 && &response == &stream->responses.front())
+    send_responses(stream);
 }
 
 void ImportReceiver::send_responses(const std::shared_ptr<Stream>& stream) {

@@ -39,6 +39,7 @@ class ImportReceiver {
   bool has_space(const TableEntry& table, const ImportRequest& request) const;
   uint64_t estimate_own_stripe_count(const TableEntry& table) const;
   void write_runs(const std::shared_ptr<Stream>& stream, const ImportRequest& request);
+  void finish_write(const std::shared_ptr<Stream>& stream, Response& response);
   void send_responses(const std::shared_ptr<Stream>& stream);
   void complete_table(const std::shared_ptr<Stream>& stream);
 
