@@ -18,13 +18,17 @@ Result<std::vector<SourceTable>> ExportSource::open_tables() {
   if (entry == catalog_.end()) return dropped;
   status = client::check_no_queued_error(*client_, *entry, "nothing was exported");
   if (!status.ok()) return status;
+  const TableId root_source_id = entry->get_hash_id();
   const Result<TableSpec> root = acquire_snapshot(*entry);
   status = root.ok() ? read_catalog() : root.get_status();
+  const bool has_moved = status.ok() && root->get_hash_id() != root_source_id;
+  if (has_moved) status = binding.update_entry(catalog_, binding.get_spec());
   if (!status.ok()) return status;
   const Result<TableSpec> base = options_.base_snapshot.empty() ? TableSpec{} : find_base_snapshot(*root);
   if (!base.ok()) return base.get_status();
 
-  std::map<OptimizerKind, TableId> source_ids = {{OptimizerKind::kSgd, table.get_hash_id()}};
+  std::map<OptimizerKind, TableId> source_ids = {
+      {OptimizerKind::kSgd, (has_moved ? *binding.get_spec() : table).get_hash_id()}};
   for (const TableSpec& state : catalog_) {
     if (options_.is_written_only && table.parent_id == 0 && state.parent_id == root->id)
       source_ids.emplace(state.optimizer, state.get_hash_id());

@@ -151,6 +151,18 @@ def test_training_continues_with_its_optimizer_state(client, table, other_client
     np.testing.assert_array_equal(state.get(IDS), expected.open_optimizer_state("adagrad").get(IDS))
 
 
+def test_exports_overlap_migrations(table, other_client, tmp_path) -> None:
+    handle = other_client.open_table("rows")
+
+    def export_rows() -> None:
+        handle.export(tmp_path / "rows.npy")
+        np.testing.assert_array_equal(np.load(tmp_path / "rows.npy")[IDS], ROWS)
+
+    with repeat_calls(export_rows):
+        for pool in ("default", "training") * 2:
+            table.migrate(pool)
+
+
 def test_earlier_handles_can_change_the_table(table, other_client, tmp_path) -> None:
     handles = [other_client.open_table("rows") for _ in range(5)]
     state = other_client.open_table("rows").open_optimizer_state("adagrad")

@@ -68,6 +68,8 @@ Status SnapshotLease::create_snapshot(const TableSpec& table, Duration timeout) 
   const Result<CatalogReply> reply = submit_command(*client_, command, timeout);
   if (!reply.ok()) return reply.get_status();
   snapshot_ = *std::ranges::find(reply->catalog.tables, command.snapshots.front().name, &TableSpec::name);
+  lease_.table = snapshot_.source_id;  // It may have migrated since the caller read the catalog.
+  lease_.pool = snapshot_.pool;
   lease_.snapshot = snapshot_.id;
   lease_.has_all_parts = lease_.part.count == 1;
   return {};

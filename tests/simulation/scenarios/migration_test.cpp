@@ -102,6 +102,19 @@ TEST_F(Migration, KeepsVersionsAndUnwrittenRowsBothWays) {
   read_row(kRow, 1);  // With the first entry, which is gone.
 }
 
+TEST_F(Migration, AHandleWithTheEarlierEntryReadsLaterWritesDespiteItsCache) {
+  start_pools();
+  put_rows(0, 100);
+  read_row(kRow);
+  EXPECT_EQ(wait_for_migration(start_migration()).message, "");
+  write_row(WriteKind::kPut, kRow, 1);
+  const Version version = table_->get_row(kRow).newest_version;
+  for (const size_t client : {0, 1}) {
+    read_row(kRow, client);
+    EXPECT_EQ(table_->get_row(kRow).operations.back().version, version);
+  }
+}
+
 TEST_F(Migration, PausesWritesForLessThanASecond) {
   start_pools();
   put_rows(0, 1000);
