@@ -332,15 +332,17 @@ void Primary::start_units(Duration now) {
   min_shared_version_ = make_stamp(context_.get_epoch(), version_counter_) + 1;
   const size_t max_delta_count = context_.environment.config.limits.unstable_commits / kMinUnstableUnits + 1;
   uint64_t unit_bytes = 0;
+  uint64_t max_unit_bytes = 0;
   std::pair<TableId, RowClass> unit_key;
   for (Row* row : rows) {
     if (row->phase != Phase::kLoaded) continue;
     // The unit of a single-row call must fit into a datagram.
     const bool is_lone_row = is_lone(row);
     if (std::exchange(unit_key, get_unit_key(row)) != get_unit_key(row) || is_lone_row ||
-        unit_bytes >= kFullWriteMessageBytes || editor_.get_deltas().size() >= max_delta_count) {
+        unit_bytes >= max_unit_bytes || editor_.get_deltas().size() >= max_delta_count) {
       start_unit();
       unit_bytes = 0;
+      max_unit_bytes = std::min<uint64_t>(kFullWriteMessageBytes, replicator_.get_available_bytes());
     }
     if (!admit_row(*row, now) || !load_records(*row)) continue;
     std::vector<Row*>* unit_rows = apply_batch(*row);

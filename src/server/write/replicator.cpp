@@ -35,9 +35,17 @@ Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks
       unanswered_datagram_counts_(resume_times_.size()),
       reachable_epochs_(resume_times_.size()) {}
 
-// The holders' disks are about as full as this one, and each receives about as much as one primary sends.
+// The holders' disks are about as full as this one, and each receives from as many primaries as a row has
+// holders.
+uint64_t Replicator::get_available_bytes() const {
+  const auto holder_count =
+      static_cast<uint64_t>(context_.environment.layout->get_parameters().write_fan_out);
+  const uint64_t limit = (replica_.get_burst_bytes() + holder_count - 1) / holder_count;
+  return limit - std::min(limit, unit_bytes_);
+}
+
 bool Replicator::can_write(const RowKey& row) const {
-  return context_.session.get_admission().accepts_writes && unit_bytes_ < replica_.get_burst_bytes() &&
+  return context_.session.get_admission().accepts_writes && get_available_bytes() > 0 &&
          !paused_tables_.contains(row.table) && has_all_commits(row);
 }
 

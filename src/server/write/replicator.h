@@ -28,6 +28,8 @@ class Replicator {
   // the leader admits writes to its table. Only then may the primary load the row or start one of the next
   // two calls.
   bool can_write(const RowKey& row) const;
+  // Returns the size of the further units that the holders' disks can take.
+  uint64_t get_available_bytes() const;
   // Commits `deltas` as one DeltaUnit. The first is not that of an optimizer state. A row has at most one
   // call in progress. `is_lone` says that the client sent no other row at the same time, so that the holders
   // get no burst.
