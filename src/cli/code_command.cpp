@@ -7,6 +7,8 @@
 
 #include "cli/commands.h"
 #include "code/recommendation.h"
+#include "protocol/row_record.h"
+#include "storage/symbol_store.h"
 
 namespace batchstore {
 namespace {
@@ -17,13 +19,24 @@ constexpr uint32_t kMaxServerCount = 65535;
 constexpr size_t kMaxPlanLineBytes = 65536;
 
 struct CodeOptions {
+  // Implements CodeRequirements::get_symbol_factor.
+  double get_symbol_factor(uint32_t slot_count) const {
+    if (row_bytes == 0) return 1;
+    return static_cast<double>(get_symbol_bytes(row_bytes, slot_count) + kDenseSymbolOverheadBytes) /
+           row_bytes;
+  }
+
   std::string spec;
   CodeRequirements requirements;
   uint32_t fault_limit = 0;
+  uint32_t row_bytes = 0;  // 0 stands for rows whose metadata is negligible.
   bool is_json = false;
 };
 
-Json describe_layout(const LayoutParameters& parameters, uint32_t server_count) {
+Json describe_layout(const LayoutParameters& parameters, const CodeOptions& options) {
+  const uint32_t server_count = options.requirements.server_count;
+  const double storage_overhead =
+      parameters.storage_overhead * options.get_symbol_factor(parameters.slot_count);
   Json description = {{"spec", parameters.spec},
                       {"n", parameters.position_count},
                       {"k", parameters.slot_count},
@@ -31,7 +44,7 @@ Json describe_layout(const LayoutParameters& parameters, uint32_t server_count) 
                       {"distance", parameters.distance},
                       {"f", parameters.fault_limit},
                       {"degraded_t", parameters.degraded_batch_size},
-                      {"storage_overhead", std::round(parameters.storage_overhead * 100) / 100},
+                      {"storage_overhead", std::round(storage_overhead * 100) / 100},
                       {"write_fan_out", std::round(parameters.write_fan_out * 10) / 10}};
   if (server_count != 0) {
     description["groups"] = server_count / parameters.position_count;
@@ -59,7 +72,7 @@ void print_table(const Json& rows) {
 }
 
 void print_info(const Layout& layout, const CodeOptions& options) {
-  Json description = describe_layout(layout.get_parameters(), options.requirements.server_count);
+  Json description = describe_layout(layout.get_parameters(), options);
   if (!options.is_json) return print_table(Json::array({description}));
   for (uint32_t position = 0; position < layout.get_parameters().position_count; ++position) {
     const auto [low, high] = layout.get_symbol_slots(0, position).words;
@@ -141,11 +154,12 @@ void print_recommendations(const CodeOptions& options) {
   CodeRequirements requirements = options.requirements;
   requirements.min_batch_size =
       std::max(requirements.min_batch_size, get_batch_size_for_faults(options.fault_limit));
+  requirements.get_symbol_factor = [&](uint32_t slot_count) { return options.get_symbol_factor(slot_count); };
   const auto layouts = recommend_layouts(requirements);
   exit_on_error(layouts.status());
   Json rows = Json::array();
   for (const LayoutParameters& layout : *layouts) {
-    rows.push_back(describe_layout(layout, options.requirements.server_count));
+    rows.push_back(describe_layout(layout, options));
   }
   const std::string default_spec = choose_default_spec(options.requirements.server_count).value();
   // Without a required t or f, the cheapest layout would be one that survives no loss.
@@ -153,12 +167,14 @@ void print_recommendations(const CodeOptions& options) {
   Json result = {{"default", default_spec}, {"codes", rows}};
   if (has_requirement) {
     const auto cheapest = make_layout(choose_cheapest_spec(requirements), requirements.server_count).value();
-    result["recommended"] = describe_layout(cheapest->get_parameters(), requirements.server_count);
+    result["recommended"] = describe_layout(cheapest->get_parameters(), options);
   }
   if (options.is_json) return fmt::print("{}\n", result.dump());
   print_table(rows);
   fmt::print("\nThe default for {} servers is {}.\n", requirements.server_count, default_spec);
   fmt::print("With hot copies, layouts with few spares have about the same goodput under steady skew.\n");
+  if (options.row_bytes == 0)
+    fmt::print("Small rows take more storage; pass --row-bytes to count their metadata.\n");
   if (!has_requirement)
     return fmt::print("Pass --batch or --failures to get the cheapest one for your t or f.\n");
   fmt::print("The cheapest one for your requirements is:\n\n");
@@ -189,6 +205,12 @@ void add_code_command(CLI::App& app) {
         ->check(CLI::Range(1U, kMaxServerCount))
         ->required(command == recommend);
     command->add_flag("--json", options->is_json, "Print JSON.");
+  }
+  for (CLI::App* command : {info, recommend}) {
+    command
+        ->add_option("--row-bytes", options->row_bytes,
+                     "The row size, to count each symbol's metadata as storage.")
+        ->check(CLI::Range(1U, UINT32_MAX));
   }
   recommend->add_option("--max-overhead", options->requirements.max_storage_overhead,
                         "The most bytes stored per byte of rows.");

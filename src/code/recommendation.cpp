@@ -17,6 +17,7 @@ struct Candidate {
   uint32_t server_count = 0;  // The fewest that it needs.
   uint32_t batch_size = 0;
   double storage_overhead = 0;
+  uint32_t slot_count = 1;
 };
 
 using Component = std::pair<std::string, CodeShape>;
@@ -28,25 +29,28 @@ void append_products(const std::string& prefix, const CodeShape& prefix_shape,
     const CodeShape shape = multiply_shapes(prefix_shape, components.front().second);
     if (shape.length > kMaxPositions || shape.dimension > kMaxSlots) continue;
     const std::string spec = prefix + components.front().first;
-    products.push_back(
-        {spec, shape.length, shape.batch_size, static_cast<double>(shape.length) / shape.dimension});
+    products.push_back({spec, shape.length, shape.batch_size,
+                        static_cast<double>(shape.length) / shape.dimension, shape.dimension});
     append_products(spec + ",", shape, components, products);
   }
 }
 
 // Returns all codes, then all replica layouts, each in increasing storage.
-std::vector<Candidate> list_candidates() {
+std::vector<Candidate> list_candidates(const CodeRequirements& requirements) {
   std::vector<Component> components;
   for (const std::string& name : list_component_names()) {
     components.emplace_back(name, parse_code(name).value()->get_shape());
   }
   std::vector<Candidate> candidates;
   append_products("", {1, 1, 1, 1}, components, candidates);
+  for (Candidate& candidate : candidates)
+    candidate.storage_overhead *= requirements.get_symbol_factor(candidate.slot_count);
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.storage_overhead, ~candidate.batch_size, candidate.server_count);
   });
   for (uint32_t copies = 1; copies <= kMaxCopyCount; ++copies) {
-    candidates.push_back({fmt::format("replica{}", copies), copies, copies, static_cast<double>(copies)});
+    candidates.push_back(
+        {fmt::format("replica{}", copies), copies, copies, copies * requirements.get_symbol_factor(1)});
   }
   return candidates;
 }
@@ -75,7 +79,9 @@ absl::Status explain_no_fit(const std::vector<Candidate>& candidates, const Code
         fmt::format("\n  {}: {} fits, with {} servers, t = {} and {:.2f}x storage", label, closest->spec,
                     closest->server_count, closest->batch_size, closest->storage_overhead);
   };
-  const auto [server_count, max_overhead, min_batch_size] = requirements;
+  const uint32_t server_count = requirements.server_count;
+  const double max_overhead = requirements.max_storage_overhead;
+  const uint32_t min_batch_size = requirements.min_batch_size;
   const double unlimited = std::numeric_limits<double>::infinity();
   const auto get_batch_cost = [](const Candidate& candidate) { return ~candidate.batch_size; };
   append_closest("with a smaller batch", {server_count, max_overhead, 1}, get_batch_cost);
@@ -102,7 +108,7 @@ uint32_t get_batch_size_for_faults(uint32_t fault_limit) {
 
 std::string choose_cheapest_spec(const CodeRequirements& requirements) {
   constexpr double kSufficientMemberFraction = 0.9;
-  std::vector<Candidate> candidates = list_candidates();
+  std::vector<Candidate> candidates = list_candidates(requirements);
   std::erase_if(candidates,
                 [&](const Candidate& candidate) { return !meets_requirements(candidate, requirements); });
   const auto get_cost = [&](const Candidate& candidate) {
@@ -120,7 +126,7 @@ absl::StatusOr<std::vector<LayoutParameters>> recommend_layouts(const CodeRequir
     return absl::InvalidArgumentError(fmt::format("the maximum storage overhead is {}, but one copy needs 1",
                                                   requirements.max_storage_overhead));
   }
-  const std::vector<Candidate> candidates = list_candidates();
+  const std::vector<Candidate> candidates = list_candidates(requirements);
   std::vector<LayoutParameters> layouts;
   uint32_t largest_batch_size = 0;
   bool has_replica = false;

@@ -1,6 +1,7 @@
 // Lists the layouts that suit a cluster.
 #pragma once
 
+#include <functional>
 #include <limits>
 
 #include "code/layout.h"
@@ -11,6 +12,8 @@ struct CodeRequirements {
   uint32_t server_count = 0;
   double max_storage_overhead = std::numeric_limits<double>::infinity();
   uint32_t min_batch_size = 1;
+  // Returns a symbol's disk space as a multiple of a row's size, for a code with that many rows per stripe.
+  std::function<double(uint32_t)> get_symbol_factor = [](uint32_t /*slot_count*/) { return 1.0; };
 };
 
 // Returns layouts that meet `requirements`, in decreasing t: of all products, each one that no other beats

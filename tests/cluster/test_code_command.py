@@ -58,6 +58,21 @@ def test_recommendation_meets_limits() -> None:
     assert [code["spec"] for code in json.loads(result.stdout)["codes"]] == ["qc17_8,qc27_10"]
 
 
+@pytest.mark.parametrize(("row_bytes", "expected_overhead"), [(64, 50.98), (256, 23.29), (4096, 14.64)])
+def test_storage_overhead_counts_the_metadata_of_small_rows(row_bytes: int, expected_overhead: float) -> None:
+    output = run_batchstore("code", "info", DEFAULT_SPEC, "--row-bytes", row_bytes, "--json").stdout
+    assert json.loads(output)["storage_overhead"] == expected_overhead
+
+
+def test_max_overhead_applies_to_the_row_size() -> None:
+    arguments = ["code", "recommend", "--servers", 480, "--max-overhead", 15, "--json"]
+    large_codes = json.loads(run_batchstore(*arguments).stdout)["codes"]
+    small_codes = json.loads(run_batchstore(*arguments, "--row-bytes", 64).stdout)["codes"]
+    assert DEFAULT_SPEC in [code["spec"] for code in large_codes]
+    assert DEFAULT_SPEC not in [code["spec"] for code in small_codes]
+    assert max(code["storage_overhead"] for code in small_codes) <= 15
+
+
 def test_recommendation_for_a_fault_limit_has_few_spares() -> None:
     output = run_batchstore("code", "recommend", "--servers", 480, "--failures", 6, "--json").stdout
     recommended = json.loads(output)["recommended"]
