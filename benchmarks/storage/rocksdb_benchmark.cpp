@@ -1,7 +1,9 @@
-// Runs store_benchmark's import and read workloads on RocksDB. See docs/storage.md.
+// Runs store_benchmark's import, read and write workloads on RocksDB. See docs/storage.md.
 #include <rocksdb/db.h>
 #include <rocksdb/table.h>
+#include <rocksdb/write_batch.h>
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
 
@@ -11,10 +13,11 @@ namespace batchstore {
 namespace {
 
 // No compression, one symbol per block, and all indexes in memory, so that a lookup reads one block.
-std::unique_ptr<rocksdb::DB> open_database(const Workload& workload) {
+std::unique_ptr<rocksdb::DB> open_database(const Workload& workload, bool uses_blob_files = false) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;
+  options.enable_blob_files = options.enable_blob_garbage_collection = uses_blob_files;
   options.IncreaseParallelism(4);
   rocksdb::BlockBasedTableOptions table_options;
   table_options.checksum = rocksdb::kXXH3;
@@ -62,6 +65,31 @@ void run_reads(const Workload& workload) {
   meter.print_report("read", read_count, workload.symbol_bytes);
 }
 
+// Each batch is synced. The compactions that remain at the end of a phase count for the next one.
+void run_bulk_writes(const Workload& workload, size_t phase_count, bool uses_blob_files) {
+  const std::unique_ptr<rocksdb::DB> database = open_database(workload, uses_blob_files);
+  Buffer symbol = make_incompressible_bytes(workload.symbol_bytes);
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  uint64_t write_count = 0;
+  for (size_t phase = 1; phase <= phase_count; ++phase) {
+    const UsageMeter meter(workload.directory);
+    while (write_count < phase * workload.symbol_count) {
+      std::vector<uint64_t> indexes(workload.get_batch_symbol_count());
+      for (uint64_t& index : indexes) index = mix_bits(++write_count) % workload.symbol_count;
+      std::ranges::sort(indexes);
+      rocksdb::WriteBatch batch;
+      for (const uint64_t index : indexes) {
+        stamp_symbol(symbol, index);
+        BATCHSTORE_CHECK(
+            batch.Put(make_key(index), {reinterpret_cast<const char*>(symbol.data()), symbol.size()}).ok());
+      }
+      BATCHSTORE_CHECK(database->Write(options, &batch).ok());
+    }
+    meter.print_report(fmt::format("write, phase {}", phase), workload.symbol_count, workload.symbol_bytes);
+  }
+}
+
 int run_benchmark(int argc, char** argv) {
   CLI::App app("Benchmarks RocksDB as a symbol store");
   Workload workload;
@@ -69,6 +97,13 @@ int run_benchmark(int argc, char** argv) {
   app.add_subcommand("import", "Fills an empty database")->callback([&] { run_import(workload); });
   app.add_subcommand("read", "Reads at random, with one thread per queue slot")->callback([&] {
     run_reads(workload);
+  });
+  size_t phase_count = 2;
+  bool uses_blob_files = false;
+  app.add_option("--phases", phase_count, "Consecutive measurements of writes");
+  app.add_flag("--blob-files", uses_blob_files, "Writes keep the symbols out of the LSM tree");
+  app.add_subcommand("write", "A phase rewrites --symbols random symbols")->callback([&] {
+    run_bulk_writes(workload, phase_count, uses_blob_files);
   });
   CLI11_PARSE(app, argc, argv);
   return 0;

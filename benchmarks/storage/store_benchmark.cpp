@@ -1,4 +1,5 @@
-// Measures imports, opening, random reads and synced updates of the symbol store. See docs/storage.md.
+// Measures imports, opening, random reads, bulk writes and synced updates of the symbol store. See
+// docs/storage.md.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -16,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr TableId kTable = 1;
 constexpr uint32_t kBucketStripes = 256;
+constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
 
 // The server holds every second bucket.
 StripeId get_stripe(uint64_t index) {
@@ -25,10 +27,29 @@ StripeId get_stripe(uint64_t index) {
 Duration convert_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
 
 struct OpenStore : StoreObserver {
-  OpenStore(const std::string& directory, uint32_t symbol_bytes)
+  OpenStore(const std::string& directory, uint32_t symbol_bytes, uint64_t slot_map_bytes = 0)
       : files(open_posix_file_system(directory, *loop).value()),
-        store(SymbolStore::open(*files, *loop, *this, {}).value()) {
+        store(SymbolStore::open(*files, *loop, *this,
+                                {.checkpoint_log_bytes = 16 << 20, .slot_map_bytes = slot_map_bytes})
+                  .value()) {
     store->create_table({kTable, symbol_bytes, kBucketStripes, uint64_t{1} << 36U, /*is_dense=*/true});
+  }
+
+  void wait_for(absl::FunctionRef<void(Callback)> start_operation) const {
+    bool is_done = false;
+    start_operation([&] {
+      is_done = true;
+      loop->stop();
+    });
+    while (!is_done) loop->run();
+  }
+
+  void wait_for_time(Duration duration) const {
+    std::unique_ptr<Timer> timer;
+    wait_for([&](Callback on_done) {
+      timer = loop->create_timer(std::move(on_done));
+      timer->set_deadline(loop->get_time() + duration);
+    });
   }
 
   void replay_record(Bytes /*record*/) override {}
@@ -45,7 +66,6 @@ struct OpenStore : StoreObserver {
 };
 
 void run_import(const Workload& workload, uint32_t run_symbols) {
-  constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
   OpenStore open(workload.directory, workload.symbol_bytes);
   Buffer symbols = make_incompressible_bytes(size_t{run_symbols} * workload.symbol_bytes);
   std::vector<uint64_t> tags(run_symbols);
@@ -59,12 +79,7 @@ void run_import(const Workload& workload, uint32_t run_symbols) {
     }
     open.store->import_symbols(kTable, get_stripe(index), tags, symbols, [&] { open.loop->stop(); });
   }
-  bool is_durable = false;
-  open.store->sync_imports(kTable, [&] {
-    is_durable = true;
-    open.loop->stop();
-  });
-  while (!is_durable) open.loop->run();
+  open.wait_for([&](Callback on_durable) { open.store->sync_imports(kTable, std::move(on_durable)); });
   meter.print_report("import", open.store->get_symbol_count(), workload.symbol_bytes);
 }
 
@@ -119,6 +134,70 @@ void run_reads(const Workload& workload, size_t phase_count) {
   RandomReader reader(workload, open);
   for (size_t phase = 1; phase <= phase_count; ++phase)
     reader.run_phase(fmt::format("read, phase {}", phase));
+}
+
+// Does what a server does for bulk puts of uniformly random rows: logs and syncs each batch of symbols as one
+// record, and then writes those in the order of their stripes.
+class BulkWriter {
+ public:
+  BulkWriter(const Workload& workload, OpenStore& open, bool is_staging)
+      : workload_(workload), open_(open), is_staging_(is_staging) {}
+
+  void run_phase(std::string_view name, uint64_t write_count) {
+    const UsageMeter meter(workload_.directory);
+    const size_t batch_count = workload_.get_batch_symbol_count();
+    for (uint64_t count = 0; count < write_count; count += batch_count) {
+      write_batch(batch_count);
+      do {
+        open_.store->get_space();
+        open_.wait_for([&](Callback on_done) { open_.store->sync(std::move(on_done)); });
+        if (is_store_busy()) open_.wait_for_time(200us);
+      } while (is_store_busy());
+    }
+    open_.wait_for([&](Callback on_done) { open_.store->flush(std::move(on_done)); });
+    meter.print_report(name, write_count, workload_.symbol_bytes);
+  }
+
+ private:
+  bool is_store_busy() const {
+    return open_.store->get_buffered_bytes() > kMaxBufferedBytes || open_.store->is_log_full();
+  }
+
+  void write_batch(size_t symbol_count) {
+    std::vector<uint64_t> indexes(symbol_count);
+    for (uint64_t& index : indexes) index = mix_bits(++last_tag_) % workload_.symbol_count;
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+    SymbolStore& store = *open_.store;
+    store.append_record(indexes.size() * symbol_.size(), [&](std::byte* output) {
+      for (size_t count = 0; count < indexes.size(); ++count) output = std::ranges::copy(symbol_, output).out;
+    });
+    for (size_t rank = 0; rank < indexes.size(); ++rank) {
+      if (rank + 16 < indexes.size()) store.prepare_write(kTable, get_stripe(indexes[rank + 16]));
+      const uint64_t index = indexes[rank];
+      stamp_symbol(symbol_, index);
+      const uint64_t tag = mix_bits(++last_tag_);
+      if (!is_staging_ || !store.stage_symbol(kTable, get_stripe(index), tag, symbol_))
+        BATCHSTORE_CHECK(store.write_symbol(kTable, get_stripe(index), tag, symbol_, record_));
+    }
+    store.write_staged_symbols([this](const StagedSymbol& staged) {
+      BATCHSTORE_CHECK(open_.store->write_symbol(kTable, staged.stripe, staged.tag, staged.symbol, record_));
+    });
+  }
+
+  const Workload& workload_;
+  OpenStore& open_;
+  const bool is_staging_;
+  Buffer symbol_ = make_incompressible_bytes(workload_.symbol_bytes);
+  const Buffer record_ = make_incompressible_bytes(25);  // The size of a replica's record of a fold.
+  uint64_t last_tag_ = open_.loop->generate_random();
+};
+
+void run_bulk_writes(const Workload& workload, size_t phase_count, uint64_t slot_map_bytes, bool is_staging) {
+  OpenStore open(workload.directory, workload.symbol_bytes, slot_map_bytes);
+  BulkWriter writer(workload, open, is_staging);
+  for (size_t phase = 1; phase <= phase_count; ++phase)
+    writer.run_phase(fmt::format("write, phase {}", phase), workload.symbol_count);
 }
 
 // Each update is a synced record and an unsynced symbol write. Arrivals are Poisson and open loop, and a
@@ -180,7 +259,11 @@ int run_benchmark(int argc, char** argv) {
   size_t server_count = 450;
   double rate = 29;
   size_t phase_count = 2;
-  app.add_option("--phases", phase_count, "Consecutive read measurements; the first warms the caches");
+  uint64_t slot_map_bytes = uint64_t{512} << 20U;
+  bool is_staging = true;
+  app.add_option("--phases", phase_count, "Consecutive measurements; the first warms the caches");
+  app.add_option("--slot-map-bytes", slot_map_bytes, "For bulk writes; with 0, they update index pages");
+  app.add_flag("!--no-staging", is_staging, "Bulk writes log each symbol and write it in place");
   app.add_option("--run-symbols", run_symbols, "Symbols per import call")
       ->check(CLI::IsMember({1, 4, 16, 64, 256}));
   app.add_option("--servers", server_count, "Processes that update")->check(CLI::PositiveNumber);
@@ -189,6 +272,8 @@ int run_benchmark(int argc, char** argv) {
   app.add_subcommand("read", "Opens a filled store and reads at random")->callback([&] {
     run_reads(workload, phase_count);
   });
+  app.add_subcommand("write", "Opens a filled store; a phase rewrites --symbols random symbols")
+      ->callback([&] { run_bulk_writes(workload, phase_count, slot_map_bytes, is_staging); });
   app.add_subcommand("update", "Runs many stores on one disk")->callback([&] {
     run_updates(workload, server_count, rate);
   });

@@ -7,6 +7,8 @@
 #include <sys/sysmacros.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
 #include <cstring>
 #include <fstream>
 
@@ -24,6 +26,9 @@ struct Workload {
     app.add_option("--queue-depth", queue_depth)->check(CLI::PositiveNumber);
     app.require_subcommand(1)->fallthrough();
   }
+
+  // The size of a server's batch of folds.
+  size_t get_batch_symbol_count() const { return std::min<size_t>(4096, (size_t{4} << 20U) / symbol_bytes); }
 
   std::string directory;
   uint64_t symbol_count = 500'000;
@@ -63,11 +68,13 @@ class UsageMeter {
     const Usage end = sample_usage();
     const auto count = static_cast<double>(operation_count);
     fmt::print(
-        "{}: {:.2f} s, {:.0f}/s, {:.0f} MB/s; each {:.2f} us of CPU, {:.2f} device reads, {:.0f} B read; "
+        "{}: {:.2f} s, {:.0f}/s, {:.0f} MB/s; each {:.2f} us of CPU, {:.2f} device reads, {:.0f} B read, "
+        "{:.0f} B written; "
         "peak RSS {:.0f} MB\n",
         operation, seconds, count / seconds, count * symbol_bytes / seconds / 1e6,
         (end.cpu_micros - start_.cpu_micros) / count, (end.device_reads - start_.device_reads) / count,
-        (end.read_bytes - start_.read_bytes) / count, end.peak_resident_bytes / 1e6);
+        (end.read_bytes - start_.read_bytes) / count, (end.written_bytes - start_.written_bytes) / count,
+        end.peak_resident_bytes / 1e6);
   }
 
  private:
@@ -75,6 +82,7 @@ class UsageMeter {
     double cpu_micros = 0;
     double device_reads = 0;  // Of all processes.
     double read_bytes = 0;
+    double written_bytes = 0;  // Of all processes.
     double peak_resident_bytes = 0;
   };
 
@@ -91,9 +99,12 @@ class UsageMeter {
     }
     struct stat attributes {};
     BATCHSTORE_CHECK(::stat(directory_.c_str(), &attributes) == 0);
-    std::ifstream(
-        fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev), minor(attributes.st_dev))) >>
-        usage.device_reads;
+    std::ifstream file(
+        fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev), minor(attributes.st_dev)));
+    std::array<double, 7> counters{};
+    for (double& counter : counters) file >> counter;
+    usage.device_reads = counters.front();
+    usage.written_bytes = counters.back() * 512;
     return usage;
   }
 

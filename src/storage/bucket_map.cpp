@@ -39,6 +39,13 @@ const BucketSummary* BucketMap::find_summary(uint64_t bucket) const {
   return found_summary_ = &leaf.summaries[index];
 }
 
+SlotMap& BucketMap::edit_slot_map(BucketSummary& summary) {
+  if (!summary.slot_map) summary.slot_map.emplace();
+  CopyOnWrite<SlotMap>& owner = *summary.slot_map;
+  if (owner.is_shared()) cloned_bytes_ += SlotMapSize{owner->get_slots().size(), 1}.get_memory_bytes();
+  return owner.edit_value();
+}
+
 BucketSummary& BucketMap::edit_summary(uint64_t bucket) {
   found_summary_ = nullptr;
   if (leaves_.empty()) leaves_.try_emplace(0);
@@ -46,7 +53,11 @@ BucketSummary& BucketMap::edit_summary(uint64_t bucket) {
   if (owner.is_shared()) cloned_bytes_ += owner->buckets.size() * (sizeof bucket + sizeof(BucketSummary));
   Leaf& leaf = owner.edit_value();
   const size_t index = leaf.find_lower_bound(bucket);
-  if (index < leaf.buckets.size() && leaf.buckets[index] == bucket) return leaf.summaries[index];
+  if (index < leaf.buckets.size() && leaf.buckets[index] == bucket) {
+    found_bucket_ = bucket;
+    found_summary_ = &leaf.summaries[index];
+    return leaf.summaries[index];
+  }
   if (leaf.buckets.size() == kMaxLeafBuckets) {
     split_leaf(leaf, bucket);
     return edit_summary(bucket);

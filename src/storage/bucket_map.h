@@ -16,10 +16,12 @@ class BucketMap {
   const BucketSummary* find_summary(uint64_t bucket) const;
   // Inserts the summary of an empty dense bucket if `bucket` has none.
   BucketSummary& edit_summary(uint64_t bucket);
+  // `summary` is from edit_summary. Gives it an empty slot map if it has none.
+  SlotMap& edit_slot_map(BucketSummary& summary);
   // Visits the buckets from `first_bucket` on in increasing order, while `visit` returns true.
   void visit_summaries(uint64_t first_bucket,
                        absl::FunctionRef<bool(uint64_t, const BucketSummary&)> visit) const;
-  // Returns the size of all leaves that edits have cloned.
+  // Returns the size of all leaves and slot maps that edits have cloned.
   uint64_t get_cloned_bytes() const { return cloned_bytes_; }
 
  private:

@@ -10,7 +10,7 @@
 namespace batchstore::storage {
 
 // Covers the checkpoint, the log and the symbol files.
-inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint32_t kStoreFormatVersion = 3;
 
 struct CheckpointInfo {
   uint32_t format_version = 0;

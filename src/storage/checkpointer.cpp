@@ -15,6 +15,7 @@ constexpr uint64_t kMaxLogFactor = 16;
 // Folds and writes pause at 1.5 times this size, and syncs at twice this size. That leaves 32 of 128 MiB for
 // preallocation and for the entries that wait in memory.
 constexpr uint64_t kDefaultMaxGenerationBytes = uint64_t{48} << 20U;
+constexpr uint64_t kLogBytesPerSlotMapByte = 4;
 // To free the log's space, a store with few writes takes a checkpoint at this interval, once its log has
 // 1 / kMaxLogFactor of the limit.
 constexpr Duration kMaxInterval = std::chrono::seconds(30);
@@ -33,7 +34,6 @@ CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
 Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
     : store_(store),
       min_log_bytes_(min_log_bytes),
-      max_generation_bytes_(std::max(kDefaultMaxGenerationBytes, 3 * min_log_bytes)),
       stagger_factor_(draw_stagger_factor(store.runtime)),
       last_size_(last_size),
       stored_pending_bytes_(last_size.pending_bytes),
@@ -68,17 +68,25 @@ void Checkpointer::request_checkpoint() {
   schedule_if_due();
 }
 
+uint64_t Checkpointer::get_slot_map_log_bytes() const {
+  return kLogBytesPerSlotMapByte * store_.index.get_slot_map_size().get_checkpoint_bytes();
+}
+
+uint64_t Checkpointer::get_max_generation_bytes() const {
+  return std::max({kDefaultMaxGenerationBytes, 3 * min_log_bytes_, get_slot_map_log_bytes()});
+}
+
 bool Checkpointer::is_log_full() const {
-  return previous_generation_bytes_ + store_.log.get_generation_bytes() >= max_generation_bytes_ * 3 / 2;
+  return previous_generation_bytes_ + store_.log.get_generation_bytes() >= get_max_generation_bytes() * 3 / 2;
 }
 
 bool Checkpointer::is_due() const {
   if (needs_compaction_ || !waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
   const uint64_t log_bytes = store_.log.get_generation_bytes();
-  if (log_bytes >= max_generation_bytes_) return true;
+  if (log_bytes >= get_max_generation_bytes()) return true;
   // Under bulk puts each checkpoint copies megabytes of pending bytes, so those beyond one batch count twice.
   const uint64_t bulk_bytes = std::max<uint64_t>(last_size_.pending_bytes, kFullBatchBytes) - kFullBatchBytes;
-  if (log_bytes < 2 * (last_size_.total_bytes + bulk_bytes)) return false;
+  if (log_bytes < std::max(2 * (last_size_.total_bytes + bulk_bytes), get_slot_map_log_bytes())) return false;
   const Duration interval = store_.runtime.get_time() - last_start_time_;
   if (interval < kMinInterval) return log_bytes / kMaxLogFactor >= min_log_bytes_;
   if (interval >= kMaxInterval * stagger_factor_) return log_bytes > min_log_bytes_ / kMaxLogFactor;
@@ -112,11 +120,12 @@ void Checkpointer::start_checkpoint() {
   stagger_factor_ = waiters_.empty() && !needs_compaction_ ? 1 : draw_stagger_factor(store_.runtime);
   last_start_time_ = store_.runtime.get_time();
   CapturedState state = capture_state(store_.observer, store_.index);
+  on_checkpoint_start();
   const bool has_imports = std::exchange(imported_bytes_, 0) != 0;
   const auto size = std::make_shared<CheckpointSize>();
   if (std::exchange(needs_compaction_, false)) BATCHSTORE_PROBE("storage.compaction");
   previous_generation_bytes_ = store_.log.get_generation_bytes();
-  const LogStart log_start = store_.log.start_generation(2 * max_generation_bytes_);
+  const LogStart log_start = store_.log.start_generation(2 * get_max_generation_bytes());
   store_.buffer.run_after_flush(
       [this, state = std::move(state), log_start, size, file = std::shared_ptr<File>()]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
@@ -131,6 +140,7 @@ void Checkpointer::start_checkpoint() {
       },
       [this, has_imports, log_start, size, waiters = std::exchange(waiters_, {})]() mutable {
         last_size_ = *size;
+        on_checkpoint_end();
         store_.log.truncate_obsolete_file();
         if (has_imports) store_.log.append_entry(RequireCheckpointEntry{log_start.position.generation});
         is_running_ = false;

@@ -37,6 +37,7 @@ class Checkpointer {
   // Schedules a checkpoint, which truncates the log, unless that would free little space.
   void request_compaction();
   void request_checkpoint();
+  bool is_running() const { return is_running_; }
   // Implements SymbolStore::is_log_full.
   bool is_log_full() const;
   // Call if the checkpoint of the open was written after the construction.
@@ -48,7 +49,14 @@ class Checkpointer {
   uint64_t get_reclaimable_bytes() const { return store_.log.get_file_bytes() + stored_pending_bytes_; }
   uint64_t get_min_compaction_gain() const;
 
+  // These run when a checkpoint captures the state, and when it has durably replaced the last one.
+  std::function<void()> on_checkpoint_start;
+  std::function<void()> on_checkpoint_end;
+
  private:
+  // Returns the log size over which the cost of copying the slot map to a checkpoint is spread.
+  uint64_t get_slot_map_log_bytes() const;
+  uint64_t get_max_generation_bytes() const;
   bool is_due() const;
   void schedule_if_due();
   uint64_t estimate_compaction_gain() const;
@@ -57,7 +65,6 @@ class Checkpointer {
 
   const StoreParts store_;
   const uint64_t min_log_bytes_;
-  const uint64_t max_generation_bytes_;
   uint64_t previous_generation_bytes_ = 0;  // Until the running checkpoint has replaced them.
   double stagger_factor_;        // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t imported_bytes_ = 0;  // Since the last capture.

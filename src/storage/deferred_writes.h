@@ -27,6 +27,7 @@ class DeferredWrites {
   absl::Status read_range(File& file, const FileLocation& location, MutableBytes output) const;
 
   // These may block, and only one of them may run at a time.
+  bool is_empty() const { return blocks_.empty(); }
   // Writes or defers `data`. Fails like read_and_confirm_errors if too many blocks are unreadable.
   absl::Status write_range(File& file, const FileLocation& location, Bytes data, FileWriter write_file);
   // Defers `data`, which is within one block, without any access to the disk.

@@ -19,6 +19,8 @@ inline constexpr const char* kSymbolsPrefix = "symbols-";
 
 // Set in the numbers of the segments that hold a table's packed space.
 inline constexpr uint64_t kPackedSegmentFlag = uint64_t{1} << 63U;
+// Likewise, for its extra space.
+inline constexpr uint64_t kExtraSegmentFlag = uint64_t{1} << 62U;
 
 inline std::string get_log_name(uint64_t generation) {
   return fmt::format("{}{}", kLogPrefix, generation % 2);
@@ -29,8 +31,9 @@ inline std::string get_table_prefix(uint64_t instance) {
 }
 
 inline std::string get_segment_name(uint64_t instance, uint64_t segment) {
-  return fmt::format("{}{}{}", get_table_prefix(instance),
-                     (segment & kPackedSegmentFlag) != 0 ? "packed" : "", segment & ~kPackedSegmentFlag);
+  return fmt::format("{}{}{}{}", get_table_prefix(instance),
+                     (segment & kPackedSegmentFlag) != 0 ? "packed" : "",
+                     (segment & kExtraSegmentFlag) != 0 ? "extra" : "", segment % kExtraSegmentFlag);
 }
 
 }  // namespace batchstore::storage

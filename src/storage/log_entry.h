@@ -21,6 +21,18 @@ struct IndexEntry {
   BATCHSTORE_FIELDS(tag, slot_offset, page_index)
 };
 
+// The dense slot of the stripe with that id, or from kFirstExtraSlot on a slot in the table's extra space.
+using SlotNumber = uint64_t;
+inline constexpr SlotNumber kFirstExtraSlot = kMaxStripeCount;
+
+// What the slot map says about one symbol.
+struct MappedSlot {
+  bool operator==(const MappedSlot&) const = default;
+
+  uint64_t tag = 0;
+  SlotNumber slot = 0;
+};
+
 struct RecordEntry {
   Bytes record;
   BATCHSTORE_FIELDS(record)
@@ -56,6 +68,18 @@ struct WriteSymbolEntry {
   Bytes symbol;
   Bytes record;
   BATCHSTORE_FIELDS(table, stripe, old_tag, index_entry, is_original, symbol, record)
+};
+
+// Writes a symbol that is mapped from now on. It must not have an entry in a packed index page.
+struct MapSymbolEntry {
+  TableId table = 0;
+  StripeId stripe = 0;
+  uint64_t old_tag = 0;  // Ignored unless the symbol had an entry in its index page.
+  MappedSlot mapped;
+  bool is_packed = false;  // The bucket's kind, which matters if this is its first symbol.
+  Bytes symbol;            // Empty if the slot is durable already.
+  Bytes record;
+  BATCHSTORE_FIELDS(table, stripe, old_tag, mapped, is_packed, symbol, record)
 };
 
 // Declares the index entries of all symbols that are now in the bucket lost.
@@ -100,6 +124,15 @@ struct BucketEntry {
   BATCHSTORE_FIELDS(table, bucket, digest, page_checksum, page_offset, page_capacity, stripe_sets)
 };
 
+// Only in checkpoints, after the bucket's BucketEntry: a SlotMap.
+struct SlotMapEntry {
+  TableId table = 0;
+  uint64_t bucket = 0;
+  std::vector<uint8_t> stripe_set;  // From encode_stripe_set.
+  std::vector<MappedSlot> slots;
+  BATCHSTORE_FIELDS(table, bucket, stripe_set, slots)
+};
+
 // Only in checkpoints.
 struct PackedSizeEntry {
   TableId table = 0;
@@ -139,9 +172,9 @@ struct BucketEntryV1 {
 };
 
 // The index of an alternative is its type byte on disk.
-using LogEntry =
-    std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1, LoseTagsEntry,
-                 BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry, PackedSizeEntry,
-                 LoseSymbolEntry, RequireCheckpointEntry, CreateExtensionEntry, DeferredWriteEntry>;
+using LogEntry = std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1,
+                              LoseTagsEntry, BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry,
+                              PackedSizeEntry, LoseSymbolEntry, RequireCheckpointEntry, CreateExtensionEntry,
+                              DeferredWriteEntry, MapSymbolEntry, SlotMapEntry>;
 
 }  // namespace batchstore::storage

@@ -3,11 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "storage/slot_arena.h"
 #include "storage/slot_format.h"
 
 namespace batchstore::storage {
 
-// The slots share a few allocations, because freeing one per slot took a cache miss or more each.
 class LoggedBatch {
  public:
   struct Slot {
@@ -18,12 +18,12 @@ class LoggedBatch {
     MutableBytes content;
   };
 
-  // `address` describes the slot of `write`, which replaces an earlier one of its stripe.
-  void add_slot(const SlotAddress& address, const WriteSymbolEntry& write);
+  // Replaces an earlier slot of the same stripe.
+  void add_slot(const SlotAddress& address, const SlotImage& image);
   void add_page(MovedPage moved);
 
-  // Returns no bytes if the batch lacks the slot.
-  Bytes find_slot(const InstanceKey& bucket, StripeId stripe) const;
+  // Returns nullptr if the batch lacks the slot.
+  const Slot* find_slot(const InstanceKey& bucket, StripeId stripe) const;
   bool has_bucket(const InstanceKey& bucket) const { return buckets_.contains(bucket); }
   bool has_page(const InstanceKey& bucket) const;
   // Applies the batch's writes to the bucket's index page, which is at `location`.
@@ -45,15 +45,11 @@ class LoggedBatch {
 
     std::optional<uint32_t> find_slot_index(StripeId stripe) const;
   };
-  using Chunk = std::byte[];  // NOLINT(*-avoid-c-arrays): its size is chosen at run time.
-
-  MutableBytes allocate_slot(size_t size);
 
   std::vector<Slot> slots_;
   std::vector<MovedPage> pages_;
   absl::flat_hash_map<InstanceKey, BucketWrites> buckets_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  MutableBytes unused_memory_;  // In the last chunk.
+  SlotArena arena_;
   uint64_t memory_bytes_ = 0;
 };
 

@@ -122,8 +122,13 @@ class Replayer {
     } else if (const auto* write = std::get_if<WriteSymbolEntry>(&entry)) {
       BATCHSTORE_PROBE("storage.replayed_symbol");
       if (const TableIndex* table = find_intact_table(write->table))
-        last_batch_writes_.add_slot(table->make_slot_address(*write), *write);
+        last_batch_writes_.add_slot(table->make_slot_address(*write),
+                                    {write->index_entry.tag, write->symbol, write->is_original});
       if (!write->record.empty()) replay_record_(write->record);
+    } else if (const auto* map = std::get_if<MapSymbolEntry>(&entry)) {
+      if (const TableIndex* table = map->symbol.empty() ? nullptr : find_intact_table(map->table))
+        last_batch_writes_.add_slot(table->make_slot_address(*map), {map->mapped.tag, map->symbol});
+      if (!map->record.empty()) replay_record_(map->record);
     } else if (const auto* deferred = std::get_if<DeferredWriteEntry>(&entry)) {
       if (symbol_files_ != nullptr)
         return symbol_files_->replay_deferred_write(

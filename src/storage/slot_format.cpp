@@ -32,6 +32,14 @@ FileLocation locate_packed_offset(uint64_t instance, uint64_t offset) {
   return {{instance, kPackedSegmentFlag | offset / kMaxSegmentBytes}, offset % kMaxSegmentBytes};
 }
 
+FileLocation locate_mapped_slot(const CreateTableEntry& table, SlotNumber slot) {
+  if (slot < kFirstExtraSlot) return locate_dense_slot(table, slot);
+  const uint64_t slot_bytes = get_slot_bytes(table.shape);
+  const uint64_t segment_slots = kMaxSegmentBytes / slot_bytes;
+  const uint64_t index = slot - kFirstExtraSlot;
+  return {{table.instance, kExtraSegmentFlag | index / segment_slots}, index % segment_slots * slot_bytes};
+}
+
 void encode_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, MutableBytes slot) {
   const SlotHeader header{compute_slot_checksum(identity, tag, symbol), tag};
   BATCHSTORE_CHECK(slot.size() == sizeof header + symbol.size());

@@ -43,6 +43,7 @@ inline uint64_t get_dense_bucket_bytes(const TableShape& shape) {
 FileLocation locate_dense_page(const CreateTableEntry& table, uint64_t bucket);
 FileLocation locate_dense_slot(const CreateTableEntry& table, StripeId stripe);
 FileLocation locate_packed_offset(uint64_t instance, uint64_t offset);
+FileLocation locate_mapped_slot(const CreateTableEntry& table, SlotNumber slot);
 
 // `symbol` may be the one that `slot` holds.
 void encode_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, MutableBytes slot);
@@ -52,7 +53,8 @@ std::optional<uint64_t> verify_slot(const SlotIdentity& identity, Bytes slot);
 // Encoded entries of an index page. One of them needs no allocation.
 using EntryBuffer = absl::InlinedVector<std::byte, 16>;
 
-// The index entries of consecutive stripes of one bucket, and where they and the slots are written.
+// The index entries of consecutive stripes of one bucket, and where they and the slots are written. A mapped
+// symbol has no entry.
 struct SlotAddress {
   InstanceKey get_key() const { return {table.instance, first_stripe}; }
   InstanceKey get_bucket_key() const { return {table.instance, first_stripe / table.shape.bucket_stripes}; }
@@ -63,6 +65,13 @@ struct SlotAddress {
   size_t offset_in_page = 0;  // Of `entries`.
   EntryBuffer entries;
   FileLocation slot_location;
+};
+
+// What a logged write puts into a slot.
+struct SlotImage {
+  uint64_t tag = 0;
+  Bytes symbol;
+  bool is_original = false;
 };
 
 // Imported slots, as they are written to the file.

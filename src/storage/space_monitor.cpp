@@ -20,6 +20,9 @@ constexpr uint64_t kMinHeadroomBytes = uint64_t{1} << 20U;
 constexpr uint64_t kMaxHeadroomBytes = uint64_t{256} << 20U;
 // The disk is low when this fraction of its capacity is left to write.
 constexpr uint64_t kLowDivisor = 10;
+// The disk has spare space while this fraction of its capacity, and this size, are free.
+constexpr uint64_t kSpareDivisor = 8;
+constexpr uint64_t kMinSpareBytes = uint64_t{2} << 30U;
 // So many stores that share a disk cannot fill it between their measurements.
 constexpr uint64_t kMaxStoresPerDisk = 1024;
 
@@ -45,6 +48,11 @@ uint64_t SpaceMonitor::get_transient_bytes() const {
 
 uint64_t SpaceMonitor::get_transient_reserve_bytes() const {
   return measured_space_.available_bytes < kAmpleSpaceBytes ? get_transient_bytes() : 0;
+}
+
+bool SpaceMonitor::has_spare_space() const {
+  return measured_space_.available_bytes >=
+         unmeasured_bytes_ + std::max(measured_space_.capacity_bytes / kSpareDivisor, kMinSpareBytes);
 }
 
 // Unless the disk is full, a pause ends once the pending bytes are written and the log is compacted.

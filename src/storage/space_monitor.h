@@ -14,6 +14,8 @@ class SpaceMonitor {
   absl::Status initialize();
   // Counts bytes that the store has accepted against the last measurement.
   void count_accepted_bytes(uint64_t byte_count) { unmeasured_bytes_ += byte_count; }
+  // Returns whether the disk is so far from low that symbols may take further slots to be written faster.
+  bool has_spare_space() const;
   // Implements SymbolStore::get_space.
   StoreSpace get_space();
   // Starts a measurement unless one is running. It follows the write jobs submitted so far.

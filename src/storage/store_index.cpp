@@ -75,8 +75,10 @@ std::optional<TableShape> StoreIndex::plan_extension(TableId table, StripeId str
 }
 
 bool StoreIndex::apply_change(const DropTableEntry& entry) {
-  if (tables_.erase(entry.table) == 0) return false;
-  tables_.erase(entry.table | kExtensionFlag);
+  if (!tables_.contains(entry.table)) return false;
+  for (const TableId id : {entry.table, entry.table | kExtensionFlag}) {
+    if (const auto node = tables_.extract(id)) replace_slot_map_size(node.mapped().get_slot_map_size(), {});
+  }
   return true;
 }
 

@@ -24,6 +24,7 @@ class StoreIndex {
   const std::map<TableId, TableIndex>& get_tables() const { return tables_; }
   // Returns the size of all symbols' slots.
   uint64_t count_slot_bytes() const;
+  SlotMapSize get_slot_map_size() const { return slot_map_size_; }
 
  private:
   static bool apply_change(const RecordEntry&) { return true; }
@@ -37,10 +38,19 @@ class StoreIndex {
   template <typename TableEntry>
   bool apply_change(const TableEntry& entry) {
     TableIndex* table = find_table(entry.table);
-    return table != nullptr && table->apply_entry(entry);
+    if (table == nullptr) return false;
+    const SlotMapSize old_size = table->get_slot_map_size();
+    const bool is_applied = table->apply_entry(entry);
+    replace_slot_map_size(old_size, table->get_slot_map_size());
+    return is_applied;
+  }
+  void replace_slot_map_size(SlotMapSize old_size, SlotMapSize new_size) {
+    slot_map_size_.symbol_count += new_size.symbol_count - old_size.symbol_count;
+    slot_map_size_.bucket_count += new_size.bucket_count - old_size.bucket_count;
   }
 
   std::map<TableId, TableIndex> tables_;
+  SlotMapSize slot_map_size_;  // Of all tables.
 };
 
 }  // namespace batchstore::storage

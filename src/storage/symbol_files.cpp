@@ -71,17 +71,37 @@ absl::Status SymbolFiles::write_logged_batch(const LoggedBatch& batch) {
   extents.reserve(batch.get_pages().size() + 2 * batch.get_slots().size());
   for (const MovedPage& moved : batch.get_pages()) extents.push_back({moved.location, moved.page});
   for (const LoggedBatch::Slot& slot : batch.get_slots()) {
-    extents.push_back({slot.page_location + slot.offset_in_page, slot.entry});
+    if (!slot.entry.empty()) extents.push_back({slot.page_location + slot.offset_in_page, slot.entry});
     extents.push_back({slot.location, slot.content});
     logged_bytes_since_writeback_ += slot.content.size();
   }
-  BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(extents)));
+  BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(extents), WriteKind::kLogged));
   if (logged_bytes_since_writeback_ < kLoggedWritebackBytes) return absl::OkStatus();
   logged_bytes_since_writeback_ = 0;
   for (const InstanceKey& segment : unsynced_segments_) {
     if (const std::shared_ptr<File> file = find_open_file(segment)) file->start_writeback(0, 0);
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> SymbolFiles::write_unused_slots(const std::vector<Extent>& extents,
+                                                     bool may_use_reserve) {
+  // A replay of deferred bytes could overwrite these slots, which no log entry would restore.
+  if (had_deferred_writes_ || !deferred_writes_.is_empty()) return false;
+  if (!write_extents(extents, may_use_reserve ? WriteKind::kStagedWithReserve : WriteKind::kStaged).ok())
+    return false;
+  absl::btree_set<InstanceKey> segments;
+  for (const Extent& extent : extents) segments.insert(extent.location.segment);
+  for (const InstanceKey& segment : segments) {
+    const absl::StatusOr<std::shared_ptr<File>> file = open_file(segment, OpenMode::kExisting);
+    if (!file.ok()) return false;
+    BATCHSTORE_RETURN_IF_ERROR((*file)->sync());
+    if (!(*file)->check_name().ok()) return false;
+    if (durable_segments_.contains(segment)) continue;
+    BATCHSTORE_RETURN_IF_ERROR(directory_.sync_directory());
+    durable_segments_.insert(segment);
+  }
+  return true;
 }
 
 absl::Status SymbolFiles::replay_deferred_write(const FileLocation& location, Bytes data) {
@@ -114,7 +134,7 @@ absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_for_write(const Instance
   return open_file(segment, OpenMode::kCreate);
 }
 
-absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
+absl::Status SymbolFiles::write_extents(std::vector<Extent> extents, WriteKind kind) {
   std::ranges::stable_sort(extents, {}, &Extent::location);
   Buffer merged;
   for (auto first = extents.begin(); first != extents.end();) {
@@ -131,18 +151,23 @@ absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
     const std::span group(std::exchange(first, end), end);
     if (merged.size() < size) merged.resize(size);
     const MutableBytes range = MutableBytes(merged).first(size);
-    if (group.size() > 1 && (last_gap_end == 0 || try_read(start, range.first(last_gap_end)))) {
+    const MutableBytes gaps = range.first(last_gap_end);
+    if (group.size() > 1 && (gaps.empty() || try_read(start, gaps) ||
+                             (kind != WriteKind::kLogged && read(start, gaps, PageCache::kUse).ok()))) {
       for (const Extent& extent : group)
         std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
-      BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, {start, range}));
+      BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, {start, range}, kind));
       continue;
     }
-    for (const Extent& extent : group) BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, extent));
+    for (const Extent& extent : group) BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, extent, kind));
   }
   return absl::OkStatus();
 }
 
-absl::Status SymbolFiles::write_extent(File& file, const Extent& extent) {
+absl::Status SymbolFiles::write_extent(File& file, const Extent& extent, WriteKind kind) {
+  if (kind == WriteKind::kStaged) return file.write(extent.location.offset, extent.data);
+  if (kind == WriteKind::kStagedWithReserve)
+    return directory_.write_file(file, extent.location.offset, extent.data);
   return deferred_writes_.write_range(file, extent.location, extent.data, [&](uint64_t offset, Bytes data) {
     return directory_.write_file(file, offset, data);
   });
@@ -184,6 +209,7 @@ void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
 
 absl::Status SymbolFiles::sync_files() {
   BATCHSTORE_RETURN_IF_ERROR(retry_deferred_writes());
+  had_deferred_writes_ = !deferred_writes_.is_empty();
   for (const InstanceKey& segment : unsynced_segments_) {
     const absl::StatusOr<std::shared_ptr<File>> file = open_file(segment, OpenMode::kExisting);
     if (absl::IsNotFound(file.status())) continue;  // Its table was dropped, or its symbols are corrupt.
@@ -245,6 +271,7 @@ absl::Status SymbolFiles::remove_files(const std::string& name_prefix) {
     return get_segment_name(segment.first, segment.second).starts_with(name_prefix);
   };
   deferred_writes_.erase_segments(is_segment_removed);
+  absl::erase_if(durable_segments_, is_segment_removed);
   const auto is_removed = [&](const auto& entry) { return is_segment_removed(entry.first); };
   absl::erase_if(deleted_files_, is_removed);
   const std::scoped_lock lock(mutex_);

@@ -16,6 +16,11 @@ enum class PageCache : uint8_t { kUse, kBypass };
 
 class SymbolFiles {
  public:
+  struct Extent {
+    FileLocation location;
+    Bytes data;
+  };
+
   SymbolFiles(const StoreDirectory& directory, size_t max_open_files)
       : directory_(directory), max_open_files_(max_open_files), deferred_writes_(directory) {}
 
@@ -36,8 +41,11 @@ class SymbolFiles {
   // These block, and only one of them may run at a time.
   absl::Status write_logged_batch(const LoggedBatch& batch);
   absl::Status write_range(const FileLocation& location, Bytes data) {
-    return write_extents({{location, data}});
+    return write_extents({{location, data}}, WriteKind::kLogged);
   }
+  // Writes and syncs slots that no symbol has. Returns false if they may not be durable, for example because
+  // the disk is full or a block is unreadable. Only a failed sync is an error.
+  absl::StatusOr<bool> write_unused_slots(const std::vector<Extent>& extents, bool may_use_reserve);
   // Writes bytes that a checkpoint lists as deferred. If the disk is full, they stay deferred.
   absl::Status replay_deferred_write(const FileLocation& location, Bytes data);
   // Fails with ResourceExhausted if the disk is full, and leaves the reserve to other writes.
@@ -53,17 +61,15 @@ class SymbolFiles {
   absl::Status remove_files(const std::string& name_prefix);
 
  private:
-  struct Extent {
-    FileLocation location;
-    Bytes data;
-  };
+  // A logged write must succeed, so it may use the reserve or be deferred. A staged one may fail instead.
+  enum class WriteKind : uint8_t { kLogged, kStaged, kStagedWithReserve };
 
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
   absl::StatusOr<std::shared_ptr<File>> open_for_write(const InstanceKey& segment);
   // Writes extents that are less than a block apart with one call, which dirties no further block. Of two
   // overlapping extents, the one at the higher location wins, or else the later one.
-  absl::Status write_extents(std::vector<Extent> extents);
-  absl::Status write_extent(File& file, const Extent& extent);
+  absl::Status write_extents(std::vector<Extent> extents, WriteKind kind);
+  absl::Status write_extent(File& file, const Extent& extent, WriteKind kind);
   // Stops at the first block that is still unreadable, because a failing read may take seconds.
   absl::Status retry_deferred_writes();
   void schedule_import_writeback(const SlotRun& run);
@@ -78,6 +84,8 @@ class SymbolFiles {
 
   absl::btree_map<InstanceKey, std::shared_ptr<File>> deleted_files_;  // Until their copies are complete.
   absl::btree_set<InstanceKey> unsynced_segments_;
+  absl::btree_set<InstanceKey> durable_segments_;  // Their names are known to be durable.
+  bool had_deferred_writes_ = false;               // At the last sync_files, and so in the last checkpoint.
   uint64_t logged_bytes_since_writeback_ = 0;
   // The start and size of each range of imported buckets whose writeback has not started.
   std::vector<std::pair<FileLocation, uint64_t>> imported_ranges_;

@@ -39,6 +39,7 @@ class SymbolReader {
     bool uses_router = false;
     SymbolCallback on_symbol;
     std::optional<IndexEntry> entry;  // Not loaded for a kCached read of an original.
+    std::optional<MappedSlot> mapped;
   };
 
   // The steps of a read, in order.
@@ -48,7 +49,7 @@ class SymbolReader {
   void deliver_slot(const TableIndex& table, SymbolRead& read, Bytes slot);
 
   // Returns the callback for a background read of the slot.
-  auto make_slot_callback(const TableIndex& table, SymbolRead read);
+  auto make_slot_callback(const BackgroundReads::Range& range, SymbolRead read);
   void restart_read(SymbolRead read);
   void report_corruption(SymbolRead& read);
   void deliver_tags(const TableIndex& table, uint64_t bucket, Bytes page, TagsCallback& on_tags);

@@ -8,6 +8,7 @@
 #include "storage/recovery.h"
 #include "storage/scrub_positions.h"
 #include "storage/space_monitor.h"
+#include "storage/staged_writes.h"
 #include "storage/symbol_reader.h"
 #include "storage/symbol_writer.h"
 
@@ -39,7 +40,8 @@ class FileSymbolStore final : public SymbolStore {
                 options.hit_rate_window_reads),
         checkpointer_(parts_, options.checkpoint_log_bytes, *recovered.checkpoint_size),
         space_(parts_, checkpointer_),
-        writer_(index_, log_, buffer_, pages_, cache_, checkpointer_),
+        writer_(index_, log_, buffer_, pages_, cache_, checkpointer_, space_, options),
+        staged_(parts_, writer_),
         scrub_positions_(files, parts_),
         merges_added_buckets_(options.merges_added_buckets),
         has_other_stores_(recovered.has_other_stores),
@@ -64,7 +66,7 @@ class FileSymbolStore final : public SymbolStore {
   void create_table(const TableShape& shape) override {
     if (index_.find_table(shape.id) == nullptr)
       writer_.create_table({shape, parts_.runtime.generate_random()});
-    writer_.set_dense(shape.id, shape.is_dense);
+    writer_.set_hints(shape);
   }
 
   void drop_table(TableId table_id) override {
@@ -127,21 +129,34 @@ class FileSymbolStore final : public SymbolStore {
 
   bool write_symbol(TableId table_id, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) override {
     const TableIndex& table = get_table(resolve_written_stripe(table_id, stripe));
-    if (!table.has_tag(stripe)) space_.count_accepted_bytes(get_slot_bytes(table.get_shape()));
-    const uint64_t cloned_bytes = table.get_cloned_bytes();
-    const bool is_written = writer_.write_symbol(table, stripe, tag, symbol, record);
-    checkpointer_.count_cloned_bytes(table.get_cloned_bytes() - cloned_bytes);
-    return is_written;
+    return staged_.write_symbol(table_id, table, stripe, tag, symbol, record);
+  }
+
+  bool prepare_write(TableId table_id, StripeId stripe) override {
+    const TableIndex& table = get_table(index_.resolve_stripe(table_id, stripe));
+    const uint64_t bucket = table.get_bucket(stripe);
+    return table.prefetch_mapped_slot(stripe) || table.get_tagged_stripes(bucket).empty() ||
+           pages_.try_load_page(table, bucket).has_value();
+  }
+
+  bool stage_symbol(TableId table_id, StripeId stripe, uint64_t tag, Bytes symbol) override {
+    return staged_.stage_symbol(table_id, get_table(resolve_written_stripe(table_id, stripe)), stripe, tag,
+                                symbol);
+  }
+
+  void write_staged_symbols(StagedSymbolCallback on_symbol) override {
+    staged_.write_staged_symbols(std::move(on_symbol));
   }
 
   void lose_symbol(TableId table, StripeId stripe) override {
+    staged_.record_write(table, stripe);
     writer_.commit_entry(LoseSymbolEntry{resolve_written_stripe(table, stripe), stripe});
   }
 
   void import_symbols(TableId table_id, StripeId first_stripe, std::span<const uint64_t> tags, Bytes symbols,
                       Callback on_written) override {
     TableIndex& table = get_table(table_id);
-    space_.count_accepted_bytes(tags.size() * get_slot_bytes(table.get_shape()));
+    for (size_t index = 0; index < tags.size(); ++index) staged_.record_write(table_id, first_stripe + index);
     writer_.import_symbols(table, first_stripe, tags, symbols);
     buffer_.wait_for_imports(std::move(on_written));
   }
@@ -158,18 +173,22 @@ class FileSymbolStore final : public SymbolStore {
     return {shape.id == table_id ? first : std::max(first, shape.stripe_count), first + shape.bucket_stripes};
   }
 
+  PageEntries get_page_entries(TableId table_id, uint64_t bucket) const override {
+    const StoredBucket stored = resolve_bucket(table_id, bucket);
+    BATCHSTORE_CHECK(stored.table != nullptr);
+    return {stored.list_stripes(stored.table->get_tagged_stripes(stored.bucket)),
+            stored.table->get_summary(stored.bucket).page_checksum};
+  }
+
   uint64_t get_bucket_digest(TableId table_id, uint64_t bucket) const override {
     const StoredBucket stored = resolve_bucket(table_id, bucket);
     return stored.table == nullptr ? 0 : stored.table->get_summary(stored.bucket).digest;
   }
 
   std::vector<StripeId> list_lost_tags(TableId table_id, uint64_t bucket) const override {
-    std::vector<StripeId> stripes;
-    if (const StoredBucket stored = resolve_bucket(table_id, bucket); stored.table != nullptr) {
-      for (const size_t index : stored.table->get_lost_tags(stored.bucket))
-        stripes.push_back(stored.bucket * stored.table->get_shape().bucket_stripes + index);
-    }
-    return stripes;
+    const StoredBucket stored = resolve_bucket(table_id, bucket);
+    return stored.list_stripes(stored.table == nullptr ? StripeSet{}
+                                                       : stored.table->get_lost_tags(stored.bucket));
   }
 
   std::vector<StripeId> list_lost_symbols(TableId table_id) const override {
@@ -218,7 +237,8 @@ class FileSymbolStore final : public SymbolStore {
   }
 
   uint64_t get_buffered_bytes() const override {
-    return log_.get_buffered_bytes() + buffer_.get_buffered_bytes() + checkpointer_.get_cloned_bytes();
+    return log_.get_buffered_bytes() + buffer_.get_buffered_bytes() + staged_.get_buffered_bytes() +
+           checkpointer_.get_cloned_bytes();
   }
 
   bool is_log_full() const override { return checkpointer_.is_log_full(); }
@@ -237,6 +257,13 @@ class FileSymbolStore final : public SymbolStore {
 
  private:
   struct StoredBucket {
+    std::vector<StripeId> list_stripes(const StripeSet& indexes) const {
+      std::vector<StripeId> stripes;
+      for (const size_t index : indexes)
+        stripes.push_back(bucket * table->get_shape().bucket_stripes + index);
+      return stripes;
+    }
+
     const TableIndex* table = nullptr;
     uint64_t bucket = 0;
   };
@@ -267,7 +294,7 @@ class FileSymbolStore final : public SymbolStore {
 
   TableId resolve_written_stripe(TableId table_id, StripeId stripe) {
     if (const auto shape = merges_added_buckets_ ? index_.plan_extension(table_id, stripe) : std::nullopt) {
-      writer_.commit_entry(CreateExtensionEntry{{*shape, parts_.runtime.generate_random()}});
+      writer_.create_table({*shape, parts_.runtime.generate_random()});
     }
     return index_.resolve_stripe(table_id, stripe);
   }
@@ -354,6 +381,7 @@ class FileSymbolStore final : public SymbolStore {
   Checkpointer checkpointer_;
   SpaceMonitor space_;
   SymbolWriter writer_;
+  StagedWrites staged_;
   ScrubPositions scrub_positions_;
   absl::btree_set<std::string> discarded_prefixes_;  // Of files that are neither removed nor truncated yet.
   Duration last_file_check_time_ = Duration::min();

@@ -22,6 +22,9 @@ inline constexpr uint64_t kMaxStripeCount = uint64_t{1} << 40U;
 // A crash of the process undoes the changes of the scrub positions of at most this long.
 inline constexpr Duration kScrubPositionSaveInterval = std::chrono::seconds(1);
 
+// The longest time for which write_staged_symbols waits for the disk.
+inline constexpr Duration kStagedWriteTimeout = std::chrono::seconds(1);
+
 struct TableShape {
   TableId id = 0;
   uint32_t symbol_bytes = 0;
@@ -31,6 +34,8 @@ struct TableShape {
   // slot for each stripe, at a computed offset. Otherwise slots are allocated as symbols are written. It is a
   // hint, and is not stored.
   bool is_dense = false;
+  // Whether symbols are rarely rewritten, and so should take no memory in the slot map. Likewise a hint.
+  bool is_write_once = false;
 };
 
 // The disk space that a symbol of a dense bucket takes beyond its content.
@@ -55,6 +60,17 @@ using RecordEncoder = absl::FunctionRef<void(std::byte*)>;
 using RecordSink = absl::FunctionRef<void(Bytes)>;
 // Passes records to the sink. May run repeatedly, on any thread, and owns or shares all that it reads.
 using RecordSource = absl::AnyInvocable<void(RecordSink)>;
+
+struct StagedSymbol {
+  TableId table = 0;
+  StripeId stripe = 0;
+  uint64_t tag = 0;
+  Bytes symbol;
+  // False if the table has been dropped since stage_symbol, and possibly created again, or the stripe
+  // written. A write that precedes stage_symbol may also count.
+  bool is_current = false;
+};
+using StagedSymbolCallback = absl::AnyInvocable<void(const StagedSymbol&)>;
 
 // The store calls these on the runtime's thread.
 class StoreObserver {
@@ -102,15 +118,24 @@ struct PageStripes {
   StripeId end = 0;
 };
 
+struct PageEntries {
+  std::vector<StripeId> stripes;  // Sorted. Without the mapped symbols, and those whose tags are lost.
+  uint64_t checksum = 0;          // Of their tags.
+};
+
 struct StoreOptions {
   // Log growth that triggers a checkpoint. The store raises it to twice the size of the last checkpoint,
   // and up to 16-fold while checkpoints would be less than 2 s apart. After 30 s, 1/16 of it suffices. After
   // open and sync_imports, the first threshold and those 30 s are scaled by a random factor from 0.5 to 1.5.
-  // Three times this value, or 48 MiB if that is more, always triggers one.
+  // The largest of three times this value, 48 MiB, and four times the slot map's share of a checkpoint always
+  // triggers one.
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
   uint64_t cache_bytes = uint64_t{32} << 20U;        // For verified symbols; allocated as it is used.
   uint64_t index_cache_bytes = uint64_t{16} << 20U;  // Likewise, for verified index pages.
+  // For the tags and slots of written symbols; allocated as it is used. Such a mapped symbol needs no index
+  // page, and can be staged. Once this is exhausted, further symbols are written in place.
+  uint64_t slot_map_bytes = 0;
   // The number of reads over which the page cache hit rate is averaged; see storage/read_router.h.
   uint32_t hit_rate_window_reads = 512;
   // Whether open creates an empty store beside a damaged one, instead of failing with DataLoss.
@@ -176,11 +201,22 @@ class SymbolStore {
   virtual uint64_t get_failed_read_count() const = 0;
 
   // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the
-  // symbol, which tells it from the stripe's other images. Call it soon after a kBeforeWrite read of the
-  // symbol or after reading its bucket's tags, or it may block for one device read. Returns false, with no
-  // effect, if that read of the bucket's index page fails.
+  // symbol, which tells it from the stripe's other images. Unless the symbol is absent or mapped, call it
+  // soon after a kBeforeWrite read of the symbol or after reading its bucket's tags, or it may block for one
+  // device read. Returns false, with no effect, if that read of the bucket's index page fails.
   virtual bool write_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) = 0;
-  // Discards a bucket's index page, so that writes do not need it. Its symbols become kCorrupt.
+  // Returns whether write_symbol would need no device read now. Calls for several symbols before their writes
+  // let the memory accesses overlap.
+  virtual bool prepare_write(TableId table, StripeId stripe) = 0;
+  // Copies a future argument of write_symbol to the open batch, and changes nothing that is visible. Returns
+  // false, with no effect, if the slot map or the disk lacks space.
+  virtual bool stage_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol) = 0;
+  // Writes the open batch to unused slots and syncs it, without delaying the log. Then passes each symbol to
+  // `on_symbol`, never inline, which must not destroy the store. A write_symbol of that symbol during the
+  // call logs no copy of it, unless the batch has failed or has exceeded kStagedWriteTimeout.
+  virtual void write_staged_symbols(StagedSymbolCallback on_symbol) = 0;
+  // Discards a bucket's index page, so that writes do not need it. The symbols of its entries become
+  // kCorrupt.
   virtual void lose_tags(TableId table, uint64_t bucket) = 0;
 
   // Makes an absent symbol kCorrupt, with its tag lost.
@@ -197,6 +233,7 @@ class SymbolStore {
   virtual void sync_imports(TableId table, Callback on_durable) = 0;
 
   virtual PageStripes get_page_stripes(TableId table, StripeId stripe) const = 0;
+  virtual PageEntries get_page_entries(TableId table, uint64_t bucket) const = 0;
   // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0, and so has
   // one whose tag is lost: a write found its bucket's index page damaged.
   virtual uint64_t get_bucket_digest(TableId table, uint64_t bucket) const = 0;

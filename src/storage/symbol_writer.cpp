@@ -5,8 +5,24 @@
 namespace batchstore::storage {
 
 SymbolWriter::SymbolWriter(StoreIndex& index, WriteAheadLog& log, WriteBuffer& buffer, IndexPages& pages,
-                           ClockCache& cache, Checkpointer& checkpointer)
-    : index_(index), log_(log), buffer_(buffer), pages_(pages), cache_(cache), checkpointer_(checkpointer) {
+                           ClockCache& cache, Checkpointer& checkpointer, SpaceMonitor& space,
+                           const StoreOptions& options)
+    : index_(index),
+      log_(log),
+      buffer_(buffer),
+      pages_(pages),
+      cache_(cache),
+      checkpointer_(checkpointer),
+      space_(space),
+      slot_map_bytes_(options.slot_map_bytes),
+      min_unused_bytes_(2 * options.checkpoint_log_bytes) {
+  for (const auto& [id, table] : index_.get_tables()) allocators_.try_emplace(id, table);
+  checkpointer_.on_checkpoint_start = [this] {
+    for (auto& [id, allocator] : allocators_) allocator.begin_checkpoint();
+  };
+  checkpointer_.on_checkpoint_end = [this] {
+    for (auto& [id, allocator] : allocators_) allocator.finish_checkpoint();
+  };
   buffer_.on_import_discarded = [this](const SlotRun& run) {
     BATCHSTORE_PROBE("storage.import_discarded");
     const TableIndex* table = index_.find_table(run.table.shape.id);
@@ -22,40 +38,137 @@ void SymbolWriter::commit_entry(const LogEntry& entry) {
 }
 
 void SymbolWriter::create_table(const CreateTableEntry& entry) {
-  commit_entry(entry);
-  policies_[entry.shape.id].writes_originals = true;
+  const TableId id = entry.shape.id;
+  commit_entry(id < kExtensionFlag ? LogEntry(entry) : CreateExtensionEntry{entry});
+  policies_[id].writes_originals = true;
+  // A running checkpoint lacks the table, so it must not free any of its slots.
+  SlotAllocator& allocator = allocators_.try_emplace(id, *index_.find_table(id)).first->second;
+  if (checkpointer_.is_running()) allocator.begin_checkpoint();
+}
+
+void SymbolWriter::set_hints(const TableShape& shape) {
+  policies_[shape.id].is_dense = shape.is_dense;
+  policies_[shape.id].is_write_once = shape.is_write_once;
 }
 
 void SymbolWriter::drop_table(TableId table) {
   commit_entry(DropTableEntry{table});
   for (const TableId id : {table, table | kExtensionFlag}) {
     policies_.erase(id);
+    allocators_.erase(id);
     pages_.erase_table(id);
     cache_.erase_table(id);
   }
 }
 
 bool SymbolWriter::write_symbol(const TableIndex& table, StripeId stripe, uint64_t tag, Bytes symbol,
-                                Bytes record) {
-  WriteSymbolEntry entry{.table = table.get_shape().id, .stripe = stripe, .symbol = symbol, .record = record};
-  const uint64_t bucket = table.get_bucket(stripe);
-  const std::optional<Bytes> page = table.has_tag(stripe) ? load_page_or_lose_tags(table, bucket) : Bytes();
+                                Bytes record, StagedSlot* staged_slot) {
+  const TableId id = table.get_shape().id;
+  const std::optional<Bytes> page =
+      table.has_tag(stripe) ? load_page_or_lose_tags(table, table.get_bucket(stripe)) : Bytes();
   if (!page) return false;
-  const std::optional<IndexEntry> index_entry =
-      page->empty() ? allocate_entry(table, stripe) : table.find_entry(stripe, *page);
-  if (!index_entry) return false;
-  entry.index_entry = *index_entry;
-  entry.old_tag = std::exchange(entry.index_entry.tag, tag);
-  entry.is_original = page->empty() && policies_[entry.table].writes_originals && !table.is_present(stripe) &&
-                      !table.get_summary(bucket).is_packed();
-  commit_entry(entry);
-  const SlotAddress address = table.make_slot_address(entry);
-  pages_.update_entries(address, address.entries.size());
-  buffer_.add_logged_slot(address, entry);
-  if (const MutableBytes cached = cache_.find_value(entry.table, stripe, false); !cached.empty()) {
+  const uint64_t cloned_bytes = table.get_cloned_bytes();
+  if (should_map_symbol(table, stripe)) {
+    write_mapped_symbol(table,
+                        {.table = id, .stripe = stripe, .mapped = {tag}, .symbol = symbol, .record = record},
+                        *page, staged_slot);
+  } else if (!write_paged_symbol(
+                 table,
+                 {.table = id, .stripe = stripe, .index_entry = {tag}, .symbol = symbol, .record = record},
+                 *page)) {
+    return false;
+  }
+  checkpointer_.count_cloned_bytes(table.get_cloned_bytes() - cloned_bytes);
+  if (const MutableBytes cached = cache_.find_value(id, stripe, false); !cached.empty()) {
     std::memmove(cached.data(), symbol.data(), symbol.size());  // `symbol` may alias the cache.
   }
   return true;
+}
+
+bool SymbolWriter::write_paged_symbol(const TableIndex& table, WriteSymbolEntry entry, Bytes page) {
+  const std::optional<IndexEntry> old_entry =
+      page.empty() ? allocate_entry(table, entry.stripe) : table.find_entry(entry.stripe, page);
+  if (!old_entry) return false;
+  if (page.empty()) space_.count_accepted_bytes(get_slot_bytes(table.get_shape()));
+  entry.old_tag = old_entry->tag;
+  entry.index_entry = {entry.index_entry.tag, old_entry->slot_offset, old_entry->page_index};
+  entry.is_original = page.empty() && policies_[entry.table].writes_originals &&
+                      !table.is_present(entry.stripe) &&
+                      !table.get_summary(table.get_bucket(entry.stripe)).is_packed();
+  commit_entry(entry);
+  const SlotAddress address = table.make_slot_address(entry);
+  pages_.update_entries(address, address.entries.size());
+  buffer_.add_logged_slot(address, {entry.index_entry.tag, entry.symbol, entry.is_original});
+  return true;
+}
+
+void SymbolWriter::write_mapped_symbol(const TableIndex& table, MapSymbolEntry entry, Bytes page,
+                                       StagedSlot* staged_slot) {
+  std::optional<SlotNumber> old_slot;
+  if (const std::optional<MappedSlot> mapped = table.find_mapped_slot(entry.stripe)) {
+    old_slot = mapped->slot;
+  } else if (!page.empty()) {
+    old_slot = entry.stripe;
+    entry.old_tag = table.find_entry(entry.stripe, page).tag;
+  }
+  entry.is_packed = !old_slot;
+  if (staged_slot != nullptr && (staged_slot->is_durable || !old_slot)) {
+    staged_slot->is_taken = true;
+    if (old_slot) release_slot(entry.table, *old_slot);
+    entry.mapped.slot = staged_slot->number;
+  } else {
+    entry.mapped.slot = old_slot ? *old_slot : allocate_slot(table, true).value();
+  }
+  if (staged_slot != nullptr && staged_slot->is_durable) {
+    BATCHSTORE_PROBE("storage.staged_symbol_installed");
+    entry.symbol = {};
+    BATCHSTORE_CHECK(index_.apply_entry(entry).ok());
+    return log_.append_entry(entry);
+  }
+  commit_entry(entry);
+  buffer_.add_logged_slot(table.make_slot_address(entry), {entry.mapped.tag, entry.symbol});
+}
+
+void SymbolWriter::prefetch_write(TableId table, StripeId stripe, SlotNumber old_slot) const {
+  cache_.prefetch_value(table, stripe);
+  if (const auto found = allocators_.find(table); found != allocators_.end())
+    found->second.prefetch_chunk(old_slot);
+}
+
+bool SymbolWriter::needs_dense_slot(const TableIndex& table, StripeId stripe) {
+  const BucketSummary& summary = table.get_summary(table.get_bucket(stripe));
+  return !summary.is_packed() && (!summary.present.empty() || (policies_[table.get_shape().id].is_dense &&
+                                                               stripe < table.get_shape().stripe_count));
+}
+
+bool SymbolWriter::should_map_symbol(const TableIndex& table, StripeId stripe) {
+  const BucketSummary& summary = table.get_summary(table.get_bucket(stripe));
+  if (summary.get_mapped_stripes().contains(table.get_index_in_bucket(stripe))) return true;
+  if (index_.get_slot_map_size().get_memory_bytes() + sizeof(MappedSlot) > slot_map_bytes_ ||
+      policies_[table.get_shape().id & ~kExtensionFlag].is_write_once) {
+    return false;
+  }
+  // A packed slot could not be reused, and a dense one should get its original.
+  return table.has_tag(stripe) ? !summary.is_packed() : !needs_dense_slot(table, stripe);
+}
+
+std::optional<SlotNumber> SymbolWriter::allocate_staged_slot(const TableIndex& table, StripeId stripe) {
+  return should_map_symbol(table, stripe) ? allocate_slot(table, !table.is_present(stripe)) : std::nullopt;
+}
+
+std::optional<SlotNumber> SymbolWriter::allocate_slot(const TableIndex& table, bool is_required) {
+  SlotAllocator& allocator = allocators_.at(table.get_shape().id);
+  const uint64_t slot_bytes = get_slot_bytes(table.get_shape());
+  const bool may_grow =
+      space_.has_spare_space() && allocator.get_unused_count() * slot_bytes <
+                                      table.get_slot_map_size().symbol_count * slot_bytes + min_unused_bytes_;
+  if (const std::optional<SlotNumber> slot = allocator.allocate_free_slot(may_grow)) {
+    BATCHSTORE_PROBE("storage.slot_reused");
+    return slot;
+  }
+  if (!may_grow && !is_required) return std::nullopt;
+  space_.count_accepted_bytes(slot_bytes);
+  return allocator.allocate_new_slot();
 }
 
 void SymbolWriter::lose_tags(TableId table, uint64_t bucket) {
@@ -73,8 +186,7 @@ std::optional<Bytes> SymbolWriter::load_page_or_lose_tags(const TableIndex& tabl
 std::optional<IndexEntry> SymbolWriter::allocate_entry(const TableIndex& table, StripeId stripe) {
   const uint64_t bucket = table.get_bucket(stripe);
   const BucketSummary& summary = table.get_summary(bucket);
-  const bool is_dense = policies_[table.get_shape().id].is_dense && stripe < table.get_shape().stripe_count;
-  if (!summary.is_packed() && (!summary.present.empty() || is_dense)) {
+  if (needs_dense_slot(table, stripe)) {
     return IndexEntry{.page_index = static_cast<uint8_t>(table.get_index_in_bucket(stripe))};
   }
   if (table.get_tagged_stripes(bucket).size() == summary.page_capacity && !grow_page(table, bucket))
@@ -129,6 +241,7 @@ void SymbolWriter::import_absent_symbols(TableIndex& table, StripeId first_strip
                                          std::span<const uint64_t> tags, Bytes symbols) {
   const bool are_originals = policies_[table.get_shape().id].writes_originals;
   const IndexEntry first_entry{.page_index = static_cast<uint8_t>(table.get_index_in_bucket(first_stripe))};
+  space_.count_accepted_bytes(tags.size() * get_slot_bytes(table.get_shape()));
   table.add_imported_symbols(first_stripe, tags, are_originals);
   pages_.update_entries(
       buffer_.add_imported_slots(table.locate_run(first_stripe, first_entry), are_originals, tags, symbols),

@@ -26,7 +26,38 @@ std::vector<StripeId> TableIndex::list_lost_symbols() const {
 }
 
 bool TableIndex::has_tag(StripeId stripe) const {
-  return is_present(stripe) && !get_lost_tags(get_bucket(stripe)).contains(get_index_in_bucket(stripe));
+  const BucketSummary& summary = get_summary(get_bucket(stripe));
+  const size_t index = get_index_in_bucket(stripe);
+  return !summary.get_mapped_stripes().contains(index) && summary.present.contains(index) &&
+         !get_lost_tags(get_bucket(stripe)).contains(index);
+}
+
+const MappedSlot* TableIndex::find_slot_map_entry(StripeId stripe) const {
+  const BucketSummary& summary = get_summary(get_bucket(stripe));
+  return summary.slot_map ? (*summary.slot_map)->find_slot(get_index_in_bucket(stripe)) : nullptr;
+}
+
+bool TableIndex::prefetch_mapped_slot(StripeId stripe) const {
+  const MappedSlot* mapped = find_slot_map_entry(stripe);
+  __builtin_prefetch(mapped);
+  return mapped != nullptr;
+}
+
+std::optional<MappedSlot> TableIndex::find_mapped_slot(StripeId stripe) const {
+  const MappedSlot* mapped = find_slot_map_entry(stripe);
+  return mapped == nullptr ? std::nullopt : std::optional(*mapped);
+}
+
+void TableIndex::visit_mapped_symbols(
+    absl::FunctionRef<void(StripeId, const MappedSlot&, bool)> visit_symbol) const {
+  buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
+    if (!summary.slot_map) return true;
+    auto mapped = (*summary.slot_map)->get_slots().begin();
+    summary.get_mapped_stripes().visit_members([&](size_t index) {
+      visit_symbol(bucket * get_shape().bucket_stripes + index, *mapped++, summary.is_packed());
+    });
+    return true;
+  });
 }
 
 std::optional<StripeId> TableIndex::find_next_symbol(StripeId stripe) const {
@@ -44,8 +75,12 @@ std::optional<StripeId> TableIndex::find_next_symbol(StripeId stripe) const {
 absl::btree_set<InstanceKey> TableIndex::list_segments() const {
   absl::btree_set<InstanceKey> segments;
   buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
-    if (!summary.is_packed()) segments.insert(locate_dense_page(definition_, bucket).segment);
+    if (!summary.is_packed() && summary.present.expand_set() != summary.get_mapped_stripes())
+      segments.insert(locate_dense_page(definition_, bucket).segment);
     return true;
+  });
+  visit_mapped_symbols([&](StripeId, const MappedSlot& mapped, bool) {
+    segments.insert(locate_mapped_slot(definition_, mapped.slot).segment);
   });
   for (uint64_t offset = 0; offset < packed_bytes_; offset += kMaxSegmentBytes) {
     segments.insert(locate_packed_offset(get_instance(), offset).segment);
@@ -120,38 +155,79 @@ SlotAddress TableIndex::make_slot_address(const WriteSymbolEntry& entry) const {
   return address;
 }
 
+SlotAddress TableIndex::make_slot_address(const MapSymbolEntry& entry) const {
+  return {.table = definition_,
+          .first_stripe = entry.stripe,
+          .slot_location = locate_mapped_slot(definition_, entry.mapped.slot)};
+}
+
 MovedPage TableIndex::make_moved_page(const MovePageEntry& entry) const {
   return {{get_instance(), entry.bucket}, locate_page(entry.bucket), {entry.page.begin(), entry.page.end()}};
 }
 
-bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
-  if (entry.stripe >= kMaxStripeCount || entry.symbol.size() != get_shape().symbol_bytes) return false;
-  const size_t index = get_index_in_bucket(entry.stripe);
-  BucketSummary& summary = buckets_.edit_summary(get_bucket(entry.stripe));
-  if (has_tag(entry.stripe)) {
-    summary.toggle_entry(entry.stripe, {entry.old_tag, entry.index_entry.slot_offset});
+void TableIndex::clear_page_entry(BucketSummary& summary, StripeId stripe, const IndexEntry& old_entry) {
+  const size_t index = get_index_in_bucket(stripe);
+  if (has_tag(stripe)) {
+    summary.toggle_entry(stripe, old_entry);
   } else if (summary.present.contains(index)) {
-    const auto lost = lost_tags_.find(get_bucket(entry.stripe));
+    const auto lost = lost_tags_.find(get_bucket(stripe));
     lost->second.erase(index);
     if (lost->second.empty()) lost_tags_.erase(lost);
   } else {
     summary.present.set_membership(index, true);
     ++symbol_count_;
   }
+}
+
+bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
+  if (entry.stripe >= kMaxStripeCount || entry.symbol.size() != get_shape().symbol_bytes ||
+      find_mapped_slot(entry.stripe)) {
+    return false;
+  }
+  BucketSummary& summary = buckets_.edit_summary(get_bucket(entry.stripe));
+  clear_page_entry(summary, entry.stripe, {entry.old_tag, entry.index_entry.slot_offset});
   summary.toggle_entry(entry.stripe, entry.index_entry);
-  summary.originals.set_membership(index, entry.is_original);
+  summary.originals.set_membership(get_index_in_bucket(entry.stripe), entry.is_original);
   if (summary.is_packed()) {
     packed_bytes_ = std::max(packed_bytes_, entry.index_entry.slot_offset + get_slot_bytes(get_shape()));
   }
   return true;
 }
 
+bool TableIndex::apply_entry(const MapSymbolEntry& entry) {
+  const uint64_t bucket = get_bucket(entry.stripe);
+  if (entry.stripe >= kMaxStripeCount ||
+      (!entry.symbol.empty() && entry.symbol.size() != get_shape().symbol_bytes) ||
+      (get_summary(bucket).is_packed() && has_tag(entry.stripe))) {
+    return false;
+  }
+  const size_t index = get_index_in_bucket(entry.stripe);
+  BucketSummary& summary = buckets_.edit_summary(bucket);
+  if (!summary.get_mapped_stripes().contains(index)) {
+    if (entry.is_packed && summary.present.empty() && !summary.is_packed()) summary.page_offset = 0;
+    clear_page_entry(summary, entry.stripe, {entry.old_tag});
+    summary.originals.set_membership(index, false);
+    ++slot_map_size_.symbol_count;
+    if (!summary.slot_map) ++slot_map_size_.bucket_count;
+  }
+  MappedSlot& mapped = buckets_.edit_slot_map(summary).edit_slot(index);
+  summary.digest ^= mapped.tag ^ entry.mapped.tag;
+  mapped = entry.mapped;
+  return true;
+}
+
 bool TableIndex::apply_entry(const LoseTagsEntry& entry) {
   if (get_summary(entry.bucket).present.empty()) return true;
   BucketSummary& summary = buckets_.edit_summary(entry.bucket);
+  summary.digest = 0;
+  summary.page_checksum = 0;
   // A packed bucket gets a new page, because buffered runs may still write to the old one.
-  summary = {.present = summary.present, .originals = summary.originals, .page_offset = summary.page_offset};
-  lost_tags_[entry.bucket] = summary.present.expand_set();
+  summary.page_capacity = 0;
+  if (summary.slot_map) {
+    for (const MappedSlot& mapped : (*summary.slot_map)->get_slots()) summary.digest ^= mapped.tag;
+  }
+  const StripeSet lost_tags = summary.present.expand_set() - summary.get_mapped_stripes();
+  if (!lost_tags.empty()) lost_tags_[entry.bucket] = lost_tags;
   return true;
 }
 
@@ -199,6 +275,19 @@ bool TableIndex::apply_entry(const BucketEntry& entry) {
   return true;
 }
 
+bool TableIndex::apply_entry(const SlotMapEntry& entry) {
+  StripeSet stripes;
+  Bytes encoded = std::as_bytes(std::span(entry.stripe_set));
+  if (!consume_stripe_set(encoded, stripes) || stripes.empty() || stripes.size() != entry.slots.size() ||
+      get_summary(entry.bucket).slot_map || !(stripes - get_tagged_stripes(entry.bucket)).empty()) {
+    return false;
+  }
+  buckets_.edit_slot_map(buckets_.edit_summary(entry.bucket)) = {stripes, entry.slots};
+  slot_map_size_.symbol_count += entry.slots.size();
+  ++slot_map_size_.bucket_count;
+  return true;
+}
+
 bool TableIndex::apply_entry(const PackedSizeEntry& entry) {
   packed_bytes_ = entry.packed_bytes;
   return true;
@@ -229,6 +318,11 @@ void TableIndex::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entr
       encode_stripe_set(stripes, entry.stripe_sets);
     }
     emit_entry(std::move(entry));
+    if (!summary.slot_map) return true;
+    const std::span slots = (*summary.slot_map)->get_slots();
+    SlotMapEntry map_entry{get_shape().id, bucket, {}, {slots.begin(), slots.end()}};
+    encode_stripe_set(summary.get_mapped_stripes(), map_entry.stripe_set);
+    emit_entry(std::move(map_entry));
     return true;
   });
 }

@@ -23,9 +23,9 @@ WriteBuffer::WriteBuffer(FileSystem& files, Runtime& runtime, SymbolFiles& symbo
       jobs_(files, runtime, JobQueue::kWrite, std::move(on_failure)),
       flush_timer_(runtime.create_timer([this] { flush_logged_slots(); })) {}
 
-void WriteBuffer::add_logged_slot(const SlotAddress& address, const WriteSymbolEntry& write) {
+void WriteBuffer::add_logged_slot(const SlotAddress& address, const SlotImage& image) {
   LoggedBatch& batch = *logged_batches_.back();
-  batch.add_slot(address, write);
+  batch.add_slot(address, image);
   if (batch.get_memory_bytes() >= flush_bytes_) return flush_logged_slots();
   if (flush_timer_->is_set()) return;
   flush_timer_->set_deadline(runtime_.get_time() + std::chrono::duration_cast<Duration>(
@@ -78,16 +78,19 @@ void WriteBuffer::add_replayed_batch(std::shared_ptr<LoggedBatch> batch) {
   submit_job(&absl::OkStatus, [this] { release_oldest_batch(); });
 }
 
-Bytes WriteBuffer::find_slot(const CreateTableEntry& table, StripeId stripe) const {
+Bytes WriteBuffer::find_slot(const CreateTableEntry& table, StripeId stripe,
+                             const FileLocation& location) const {
   const InstanceKey bucket{table.instance, stripe / table.shape.bucket_stripes};
   for (const auto& batch : std::views::reverse(logged_batches_)) {
-    if (const Bytes slot = batch->find_slot(bucket, stripe); !slot.empty()) return slot;
+    if (const LoggedBatch::Slot* slot = batch->find_slot(bucket, stripe))
+      return slot->location == location ? slot->content : Bytes();
   }
   const auto next = imported_runs_.upper_bound({table.instance, stripe});
   if (next == imported_runs_.begin()) return {};
   const SlotRun& run = *std::prev(next)->second;
-  return run.table.instance == table.instance && stripe < run.get_end_stripe() ? run.get_slot(stripe)
-                                                                               : Bytes();
+  const bool has_slot = run.table.instance == table.instance && stripe < run.get_end_stripe() &&
+                        location == locate_dense_slot(table, stripe);
+  return has_slot ? run.get_slot(stripe) : Bytes();
 }
 
 bool WriteBuffer::has_moved_page(const InstanceKey& bucket) const {

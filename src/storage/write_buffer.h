@@ -15,7 +15,7 @@ class WriteBuffer {
               uint64_t flush_bytes, FailureHandler on_failure);
 
   // Adds one slot, which is written in place only after all log entries so far are durable.
-  void add_logged_slot(const SlotAddress& address, const WriteSymbolEntry& write);
+  void add_logged_slot(const SlotAddress& address, const SlotImage& image);
   // Adds a packed bucket's new index page, which is written like a logged slot.
   void add_moved_page(MovedPage moved);
   // Adds the slots of absent symbols of a dense bucket, which need no log entry because no image can be torn.
@@ -35,8 +35,8 @@ class WriteBuffer {
   // Writes nothing more. The buffered slots stay readable.
   void stop() { is_stopped_ = true; }
 
-  // Returns the newest slot of a stripe, or no bytes if that slot is in its file.
-  Bytes find_slot(const CreateTableEntry& table, StripeId stripe) const;
+  // Returns the newest slot of a stripe, which belongs at `location`, or no bytes if it is in its file.
+  Bytes find_slot(const CreateTableEntry& table, StripeId stripe, const FileLocation& location) const;
   bool has_moved_page(const InstanceKey& bucket) const;
   // Replaces the parts of a bucket's index page, which is at `location`, that are newer than the file's.
   void overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,

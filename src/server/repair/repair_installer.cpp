@@ -11,17 +11,21 @@ bool RepairInstaller::install_symbol(const TableEntry& table, StripeId stripe, B
   const uint64_t bucket = stripe / table.placement.get_bucket_stripes();
   const bool is_installed = snapshots_.install_symbol(table, stripe, symbol);
   const BucketKey key{table.spec.id, store_.get_page_stripes(table.spec.id, stripe).first};
+  if (is_installed && !buckets_.contains(key)) return true;
+  const PageEntries page = store_.get_page_entries(table.spec.id, bucket);
+  BufferedBucket& buffered = buckets_[key];
+  const bool has_page_changed = std::exchange(buffered.page_checksum, page.checksum) != page.checksum;
   if (is_installed) {
-    buckets_.erase(key);
+    // The write of a mapped symbol does not show that the page is readable again.
+    buffered.symbols.erase(stripe);
+    if (has_page_changed || std::ranges::binary_search(page.stripes, stripe)) buckets_.erase(key);
     return true;
   }
-  BufferedBucket& buffered = buckets_[key];
-  const uint64_t digest = store_.get_bucket_digest(table.spec.id, bucket);
-  if (std::exchange(buffered.digest, digest) != digest) buffered.symbols.clear();
+  if (has_page_changed) buffered.symbols.clear();
   buffered.repeated_symbol_count = buffered.symbols.contains(stripe) ? buffered.repeated_symbol_count + 1 : 0;
   buffered.symbols[stripe].assign(symbol.begin(), symbol.end());
   buffered.byte_count = buffered.symbols.size() * symbol.size();
-  if (request_missing_symbols(table, bucket, buffered)) {
+  if (request_missing_symbols(table.spec.id, page, buffered)) {
     limit_memory(key);
     return false;
   }
@@ -33,16 +37,12 @@ bool RepairInstaller::install_symbol(const TableEntry& table, StripeId stripe, B
   return true;
 }
 
-bool RepairInstaller::request_missing_symbols(const TableEntry& table, uint64_t bucket,
+bool RepairInstaller::request_missing_symbols(TableId table, const PageEntries& page,
                                               const BufferedBucket& buffered) {
-  const PageStripes page =
-      store_.get_page_stripes(table.spec.id, bucket * table.placement.get_bucket_stripes());
-  const std::vector<StripeId> lost_stripes = store_.list_lost_tags(table.spec.id, bucket);
   bool has_missing_symbols = false;
-  for (std::optional<StripeId> stripe = store_.find_next_symbol(table.spec.id, page.first);
-       stripe && *stripe < page.end; stripe = store_.find_next_symbol(table.spec.id, *stripe + 1)) {
-    if (buffered.symbols.contains(*stripe) || std::ranges::binary_search(lost_stripes, *stripe)) continue;
-    repairs_.request_repair_unless_active({table.spec.id, *stripe});
+  for (const StripeId stripe : page.stripes) {
+    if (buffered.symbols.contains(stripe)) continue;
+    repairs_.request_repair_unless_active({table, stripe});
     has_missing_symbols = true;
   }
   return has_missing_symbols;

@@ -24,15 +24,14 @@ class RepairInstaller {
  private:
   using BucketKey = std::pair<TableId, StripeId>;  // With the first stripe of the index page.
   struct BufferedBucket {
-    uint64_t digest =
-        0;  // Of the stored bucket. If it changes, a buffered symbol may be older than the stored one.
+    uint64_t page_checksum = 0;  // If it changes, a buffered symbol may be older than the stored one.
     size_t byte_count = 0;
     size_t repeated_symbol_count = 0;  // Since `symbols` last grew.
     absl::btree_map<StripeId, Buffer> symbols;
   };
 
-  // Returns whether the bucket has a tagged symbol that is not buffered.
-  bool request_missing_symbols(const TableEntry& table, uint64_t bucket, const BufferedBucket& buffered);
+  // Returns whether `page` has a symbol that is not buffered.
+  bool request_missing_symbols(TableId table, const PageEntries& page, const BufferedBucket& buffered);
   void limit_memory(const BucketKey& retained_key);
 
   SymbolStore& store_;

@@ -13,6 +13,14 @@ constexpr int kWriteJobSyncDurations = 32;
 constexpr uint64_t kMinSharedPendingBytes = uint64_t{8} << 20U;
 // Covers the folds, a compaction and the next measurement of the free space.
 constexpr Duration kSharedSpaceTimeout = std::chrono::seconds(4);
+// A replicated pool is for tables whose rows are all rewritten. On a coded one, only the hot rows are.
+constexpr uint64_t kReplicatedSlotMapBytes = uint64_t{512} << 20U;
+constexpr uint64_t kCodedSlotMapBytes = uint64_t{32} << 20U;
+
+uint64_t choose_slot_map_bytes(const ServerEnvironment& environment) {
+  if (environment.config.limits.slot_map_bytes != 0) return environment.config.limits.slot_map_bytes;
+  return environment.layout->get_parameters().is_replicated ? kReplicatedSlotMapBytes : kCodedSlotMapBytes;
+}
 
 // Counts the other servers on the host of this one.
 uint64_t count_neighbors(const ServerEnvironment& environment) {
@@ -38,6 +46,7 @@ absl::Status Replica::open() {
                              .max_open_files = limits.open_symbol_files,
                              .cache_bytes = limits.symbol_cache_bytes,
                              .index_cache_bytes = limits.symbol_cache_bytes / 2,
+                             .slot_map_bytes = choose_slot_map_bytes(environment_),
                              .replaces_damaged_store = true,
                              .merges_added_buckets = true};
   BATCHSTORE_ASSIGN_OR_RETURN(store_,
@@ -116,7 +125,8 @@ void Replica::reconcile_tables() {
       max_snapshot_count_ = std::max(max_snapshot_count_, ++snapshot_counts[table.spec.source_id]);
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
                           table.placement.get_base_stripe_count(),
-                          table.spec.state != TableState::kCreated && !table.spec.is_snapshot()});
+                          table.spec.state != TableState::kCreated && !table.spec.is_snapshot(),
+                          table.spec.is_snapshot()});
   }
 }
 

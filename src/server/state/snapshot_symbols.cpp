@@ -63,13 +63,15 @@ bool SnapshotSymbols::copy_to_snapshots(const TableEntry& table, StripeId stripe
   return true;
 }
 
-bool SnapshotSymbols::install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored,
-                                            Bytes symbol) {
-  if (!copy_to_snapshots(table, stripe, stored, get_newest_epoch(table, symbol))) {
-    BATCHSTORE_PROBE("snapshot.fold_awaits_space");
-    return false;
-  }
-  return install_symbol(table, stripe, symbol);
+bool SnapshotSymbols::needs_stored_symbol(const TableEntry& table, StripeId stripe) const {
+  return context_.state.has_unfinished_restore(table.spec.id) ||
+         !list_sharing_cuts(table, stripe, context_.get_epoch()).empty();
+}
+
+bool SnapshotSymbols::prepare_fold(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol) {
+  if (copy_to_snapshots(table, stripe, stored, get_newest_epoch(table, symbol))) return true;
+  BATCHSTORE_PROBE("snapshot.fold_awaits_space");
+  return false;
 }
 
 void SnapshotSymbols::preserve_symbol(const TableEntry& table, StripeId stripe,

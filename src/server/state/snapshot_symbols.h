@@ -26,11 +26,11 @@ class SnapshotSymbols {
   // Implements SymbolLoader::load_symbol for a snapshot, or for a table with an unfinished restore.
   void load_symbol(const TableEntry& table, StripeId stripe, ReadMode mode, LoadCallback on_symbol);
 
-  // Gives the snapshots their copies of `stored`, and replaces it by `symbol`, which was folded from it.
-  // Returns false, and keeps `stored`, if the disk has no space for the copies or an index page is
-  // unreadable.
-  [[nodiscard]] bool install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored,
-                                           Bytes symbol);
+  // Returns whether a snapshot shares the stripe's symbol, or an unfinished restore may replace it.
+  bool needs_stored_symbol(const TableEntry& table, StripeId stripe) const;
+  // Precedes the installation of `symbol`, which was folded from `stored`: gives the snapshots their copies
+  // of `stored`. Returns false if the disk has no space for the copies or an index page is unreadable.
+  [[nodiscard]] bool prepare_fold(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol);
   // Precedes a repair: gives the snapshots their copies of the stored symbol if that is intact. `on_done` may
   // run inline. It receives the epoch up to which no cut needs the stored symbol any more.
   void preserve_symbol(const TableEntry& table, StripeId stripe, absl::AnyInvocable<void(Epoch)> on_done);

@@ -1,5 +1,8 @@
 #include "server/write/fold_worker.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <ranges>
 
 #include "server/state/stored_symbol.h"
@@ -15,10 +18,18 @@ constexpr int kMinRetentionRounds = 64;
 constexpr double kShortRetentionFraction = 0.125;
 constexpr Duration kUncongestedSyncLatency = std::chrono::milliseconds(2);
 constexpr int kCongestionDelayRetentions = 30;
+// A batch of staged symbols shares one sync, and is installed in one turn of the event loop.
+constexpr size_t kMaxStagedCount = 4096;
+constexpr size_t kMaxStagedBytes = size_t{4} << 20U;
+// A batch stays open for at most this fraction of `delta_retention`. It then has about that fraction of the
+// retained bytes.
+constexpr int kBatchesPerRetention = 4;
 
 }  // namespace
 
 Duration FoldWorker::get_fold_horizon(bool has_short_retention) const {
+  // A read of a replica decodes nothing, so it may yield a version from after its snapshot.
+  if (has_short_retention && is_replicated()) return context_.get_time();
   const Timing& timing = context_.get_timing();
   const Duration retention =
       has_short_retention ? std::min(timing.lag_timeout, timing.delta_retention) : timing.delta_retention;
@@ -42,41 +53,84 @@ Duration FoldWorker::get_congestion_delay() const {
 }
 
 void FoldWorker::start_folds() {
-  if (due_stripes_.empty()) {
-    // Under load, fewer and larger sweeps make the folded slots dense enough to share writes.
-    if (get_retained_fraction() >= kShortRetentionFraction && !is_urgent() &&
-        context_.get_time() < due_time_ + context_.get_timing().delta_retention / 2) {
-      return;
-    }
-    const Duration latest_queue_time =
-        is_urgent() ? get_fold_horizon(true) : get_fold_horizon(false) - get_congestion_delay();
-    while (const std::optional<StripeKey> stripe =
-               replica_.get_state().get_ledger().pop_fold(latest_queue_time)) {
-      due_stripes_.push_back(*stripe);
-    }
-    if (due_stripes_.empty()) return;
-    due_time_ = context_.get_time();
-    std::ranges::sort(due_stripes_, std::greater());
-    has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction || is_urgent();
-  }
+  if (due_stripes_.empty()) collect_due_stripes();
   // Folds start in groups, whose cache misses overlap.
-  if (active_count_ > kMaxActiveRewrites / 2 || replica_.is_write_buffer_full()) return;
-  const size_t count = std::min(due_stripes_.size(), kMaxActiveRewrites - active_count_);
-  const std::span stripes = std::span(due_stripes_).last(count);
-  context_.state.get_ledger().prefetch_rows(count, [&](size_t index) {
+  for (size_t started_count = 0; !due_stripes_.empty();) {
+    if (active_count_ > kMaxActiveRewrites / 2 || replica_.is_write_buffer_full()) return;
+    if (started_count >= kMaxStagedCount) return resume_timer_->set_deadline(context_.get_time());
+    const size_t count = std::min(due_stripes_.size(), kMaxActiveRewrites - active_count_);
+    start_fold_group(std::span(due_stripes_).last(count));
+    due_stripes_.resize(due_stripes_.size() - count);
+    started_count += count;
+    write_batch_if_complete();
+  }
+}
+
+void FoldWorker::collect_due_stripes() {
+  const bool is_loaded = get_retained_fraction() >= kShortRetentionFraction;
+  const bool is_immediate = is_urgent() || (is_loaded && is_replicated());
+  // Under load, fewer and larger sweeps make the folded slots dense enough to share writes.
+  if (is_loaded && !is_immediate &&
+      context_.get_time() < due_time_ + context_.get_timing().delta_retention / 2)
+    return;
+  const Duration latest_queue_time =
+      is_immediate ? get_fold_horizon(true) : get_fold_horizon(false) - get_congestion_delay();
+  while (const std::optional<StripeKey> stripe =
+             replica_.get_state().get_ledger().pop_fold(latest_queue_time))
+    due_stripes_.push_back(*stripe);
+  if (due_stripes_.empty()) return;
+  due_time_ = context_.get_time();
+  std::ranges::sort(due_stripes_, std::greater());
+  has_short_retention_ = is_loaded || is_immediate;
+}
+
+void FoldWorker::start_fold_group(std::span<const StripeKey> stripes) {
+  context_.state.get_ledger().prefetch_rows(stripes.size(), [&](size_t index) {
     return RowKey{stripes[index].stripe, stripes[index].table, DeltaLedger::kEverySlot};
   });
-  for (const StripeKey stripe : std::views::reverse(stripes)) start_fold(stripe);
-  due_stripes_.resize(due_stripes_.size() - count);
+  absl::InlinedVector<std::pair<const TableEntry*, StripeKey>, kMaxActiveRewrites> prepared;
+  for (const StripeKey stripe : std::views::reverse(stripes)) {
+    const TableEntry* table =
+        is_replicated() ? context_.state.get_tables().find_visible_table(stripe.table) : nullptr;
+    if (table != nullptr && replica_.get_store().prepare_write(stripe.table, stripe.stripe)) {
+      prepared.emplace_back(table, stripe);
+    } else {
+      start_fold(stripe);
+    }
+  }
+  const Duration horizon = get_fold_horizon(has_short_retention_);
+  for (const auto& [table, stripe] : prepared) {
+    if (!fold_without_read(*table, stripe, horizon)) start_fold(stripe);
+  }
+}
+
+bool FoldWorker::fold_without_read(const TableEntry& table, StripeKey stripe, Duration horizon) {
+  symbol_.resize(table.symbol_bytes);
+  if (repairs_.is_repairing(stripe) || snapshots_.needs_stored_symbol(table, stripe.stripe) ||
+      lacks_space_for_rebuild(table) ||
+      !context_.state.get_ledger().build_stable_symbol(table, stripe.stripe, horizon, symbol_)) {
+    return false;
+  }
+  BATCHSTORE_PROBE("server.fold_without_read");
+  const FoldResult result = store_symbol(table, stripe);
+  if (result != FoldResult::kStaged) finish_fold(stripe, result == FoldResult::kFinished);
+  return true;
+}
+
+// The writes do not wait for a rebuild whose space a damaged store takes, so they would exhaust the log's.
+bool FoldWorker::lacks_space_for_rebuild(const TableEntry& table) const {
+  return replica_.get_store().has_other_stores() && !replica_.has_caught_up(table) &&
+         !replica_.has_space_for_copies();
 }
 
 void FoldWorker::start_fold(StripeKey stripe) {
   const auto on_symbol = [this, stripe](const TableEntry* table, Bytes stored) {
-    const bool has_folded =
-        table != nullptr && !repairs_.is_repairing(stripe) && fold_symbol(*table, stripe, stored);
-    if (!has_folded) repairs_.prioritize_repair(stripe);
-    replica_.get_state().get_ledger().finish_fold(stripe, context_.get_time(), has_folded && is_urgent());
+    const FoldResult result = table == nullptr || repairs_.is_repairing(stripe)
+                                  ? FoldResult::kPostponed
+                                  : fold_symbol(*table, stripe, stored);
+    if (result != FoldResult::kStaged) finish_fold(stripe, result == FoldResult::kFinished);
     --active_count_;
+    write_batch_if_complete();
     start_folds();
   };
   ++active_count_;
@@ -85,22 +139,74 @@ void FoldWorker::start_fold(StripeKey stripe) {
   });
 }
 
-bool FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
+void FoldWorker::finish_fold(StripeKey stripe, bool has_folded) {
+  if (!has_folded) repairs_.prioritize_repair(stripe);
+  DeltaLedger& ledger = replica_.get_state().get_ledger();
+  if (ledger.has_deltas(stripe)) ledger.finish_fold(stripe, context_.get_time(), has_folded && is_urgent());
+}
+
+FoldWorker::FoldResult FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
   const DeltaLedger& ledger = context_.state.get_ledger();
-  if (!ledger.has_deltas(stripe)) return true;
+  if (!ledger.has_deltas(stripe)) return FoldResult::kFinished;
   copy_symbol(table, stored, symbol_);
-  // The writes do not wait for a rebuild whose space a damaged store takes, so they would exhaust the log's.
-  const bool lacks_space = replica_.get_store().has_other_stores() && !replica_.has_caught_up(table) &&
-                           !replica_.has_space_for_copies();
-  if (!lacks_space &&
+  if (!lacks_space_for_rebuild(table) &&
       ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
-    return snapshots_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
+    return snapshots_.prepare_fold(table, stripe.stripe, stored, symbol_) ? store_symbol(table, stripe)
+                                                                          : FoldResult::kPostponed;
   }
   BATCHSTORE_PROBE("server.fold_found_gap");
   repairs_.request_repair(stripe);
-  if (replica_.has_caught_up(table)) return false;
+  if (replica_.has_caught_up(table)) return FoldResult::kPostponed;
   discard_stable_deltas(table, stripe, stored);
-  return true;
+  return FoldResult::kFinished;
+}
+
+// A few symbols cost less in the log than with a sync of their own. During a restore, a symbol is valid only
+// when it is read.
+FoldWorker::FoldResult FoldWorker::store_symbol(const TableEntry& table, StripeKey stripe) {
+  if (context_.state.get_ledger().get_retained_bytes() <
+          context_.environment.config.limits.min_staging_bytes ||
+      context_.state.has_unfinished_restore(stripe.table) ||
+      !replica_.get_store().stage_symbol(stripe.table, stripe.stripe, get_symbol_tag(table, symbol_),
+                                         symbol_)) {
+    return snapshots_.install_symbol(table, stripe.stripe, symbol_) ? FoldResult::kFinished
+                                                                    : FoldResult::kPostponed;
+  }
+  if (staged_count_++ == 0) {
+    staged_epoch_ = context_.get_epoch();
+    batch_timer_->set_deadline(context_.get_time() +
+                               context_.get_timing().delta_retention / kBatchesPerRetention);
+  }
+  staged_bytes_ += symbol_.size();
+  if (staged_count_ == kMaxStagedCount || staged_bytes_ >= kMaxStagedBytes) write_staged_symbols();
+  return FoldResult::kStaged;
+}
+
+void FoldWorker::write_batch_if_complete() {
+  if (active_count_ != 0 || !due_stripes_.empty()) return;
+  if (has_short_retention_ ||
+      staged_bytes_ >= context_.environment.config.limits.min_staging_bytes / kBatchesPerRetention)
+    write_staged_symbols();
+}
+
+void FoldWorker::write_staged_symbols() {
+  if (std::exchange(staged_count_, 0) == 0) return;
+  staged_bytes_ = 0;
+  batch_timer_->cancel();
+  replica_.get_store().write_staged_symbols(
+      [this, epoch = staged_epoch_](const StagedSymbol& staged) { install_staged_symbol(staged, epoch); });
+}
+
+// A view may have rolled back the symbol's versions. Otherwise it still consists of the stored symbol and
+// stable deltas, as if it were folded now with an earlier horizon.
+void FoldWorker::install_staged_symbol(const StagedSymbol& staged, Epoch epoch) {
+  const StripeKey stripe{staged.table, staged.stripe};
+  const TableEntry* table = context_.state.get_tables().find_visible_table(stripe.table);
+  const bool is_valid = staged.is_current && epoch == context_.get_epoch() && table != nullptr &&
+                        !repairs_.is_repairing(stripe);
+  if (!is_valid) BATCHSTORE_PROBE("server.staged_fold_outdated");
+  finish_fold(stripe, is_valid && snapshots_.install_symbol(*table, stripe.stripe, staged.symbol));
+  if (!due_stripes_.empty() && !resume_timer_->is_set()) resume_timer_->set_deadline({});
 }
 
 // The requested repair will contain them, and until then they would count against the limit of retained

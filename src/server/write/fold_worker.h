@@ -1,4 +1,5 @@
-// Folds stable deltas into the stored symbols, all deltas of one symbol for one token.
+// Folds stable deltas into the stored symbols, all deltas of one symbol for one token. A replica's new
+// image needs neither a read nor a token.
 #pragma once
 
 #include "server/read/round_gate.h"
@@ -16,18 +17,38 @@ class FoldWorker {
         gate_(gate),
         symbols_(symbols),
         snapshots_(snapshots),
-        repairs_(repairs) {}
+        repairs_(repairs),
+        batch_timer_(context.environment.runtime.create_timer([this] { write_staged_symbols(); })),
+        resume_timer_(context.environment.runtime.create_timer([this] { start_folds(); })) {}
 
   void start_folds();
   // Returns how many folds should no longer wait for spare tokens.
   size_t count_overdue_folds() const;
 
  private:
-  // Returns false if the fold must wait for a repair or for disk space.
-  bool fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
+  enum class FoldResult : uint8_t {
+    kFinished,
+    kStaged,     // The symbol is installed when its batch is durable.
+    kPostponed,  // The fold must wait for a repair or for disk space.
+  };
+
+  void collect_due_stripes();
+  void start_fold_group(std::span<const StripeKey> stripes);
+  // Returns false, with no effect, if the fold needs the stored symbol.
+  bool fold_without_read(const TableEntry& table, StripeKey stripe, Duration horizon);
+  bool lacks_space_for_rebuild(const TableEntry& table) const;
+  FoldResult fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
+  // Stages symbol_, or else installs it.
+  FoldResult store_symbol(const TableEntry& table, StripeKey stripe);
+  void write_batch_if_complete();
+  void write_staged_symbols();
+  // `epoch` is that of the batch's first fold.
+  void install_staged_symbol(const StagedSymbol& staged, Epoch epoch);
+  void finish_fold(StripeKey stripe, bool has_folded);
   void discard_stable_deltas(const TableEntry& table, StripeKey stripe, Bytes stored);
   // Returns the latest stable time of a delta that may be folded.
   Duration get_fold_horizon(bool has_short_retention) const;
+  bool is_replicated() const { return context_.environment.layout->get_parameters().is_replicated; }
   double get_retained_fraction() const;
   // Returns whether writes wait for folds, or soon will, for lack of memory or disk space.
   bool is_urgent() const;
@@ -47,6 +68,12 @@ class FoldWorker {
   bool has_short_retention_ = false;  // For those stripes.
   size_t active_count_ = 0;
   Buffer symbol_;
+  // These describe the store's open batch.
+  size_t staged_count_ = 0;
+  size_t staged_bytes_ = 0;
+  Epoch staged_epoch_ = 0;
+  std::unique_ptr<Timer> batch_timer_;
+  std::unique_ptr<Timer> resume_timer_;
 };
 
 }  // namespace batchstore

@@ -1,4 +1,5 @@
 // Trap: a table that was created with one row has buckets of one stripe, however large it grows.
+// Most tests exhaust the slot map, as a large table does, so that the symbols need index pages.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -34,14 +35,16 @@ class GrownTable : public SnapshotScenario {
 };
 
 TEST_F(GrownTable, NeedsNoBucketSummaryForEachSymbol) {
-  start_cluster({.limits = {.deduplication_capacity = 16}});
+  start_cluster({.limits = {.deduplication_capacity = 16, .slot_map_bytes = 1}});
   write_grown_table(60000);
   EXPECT_LT(measure_checkpoint_bytes_per_symbol(), 2);
 }
 
 // Expected to fail: a server holds only 3 of every 60 stripes of an extension's bucket.
 TEST_F(GrownTable, NeedsFewBucketSummariesOnManyReplicas) {
-  start_cluster({.code = "replica3", .layout_server_count = 60, .limits = {.deduplication_capacity = 16}});
+  start_cluster({.code = "replica3",
+                 .layout_server_count = 60,
+                 .limits = {.deduplication_capacity = 16, .slot_map_bytes = 1}});
   write_grown_table(140000);
   const double bytes_per_symbol = measure_checkpoint_bytes_per_symbol();
   EXPECT_LT(bytes_per_symbol, 8);
@@ -63,7 +66,7 @@ TEST_F(GrownTable, ACatchUpRepairsOnlyTheChangedSymbols) {
 }
 
 TEST_F(GrownTable, UnreadableIndexPagesAreRepaired) {
-  start_cluster({.timing = {.scrub_period = 10s}});
+  start_cluster({.timing = {.scrub_period = 10s}, .limits = {.slot_map_bytes = 1}});
   write_grown_table(3000);
   ServerNode& server = cluster_->servers[0];
   for (const std::string& name : server.get_disk().list_files("symbols-")) {

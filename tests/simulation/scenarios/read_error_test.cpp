@@ -135,8 +135,13 @@ TEST_F(ReadError, ARestoreReplacesTheSymbolsOfAnUnfinishedRepair) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
-TEST_F(ReadError, PermanentlyUnreadableSlotsAndIndexPagesAreRepaired) {
-  start_cluster({.timing = {.scrub_period = 10s}});
+// The parameter is the size of the slot map, which takes none, some or all of the symbols.
+class PermanentReadError : public ReadError, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(SlotMapBytes, PermanentReadError, testing::Values(1, 2048, 1 << 20));
+
+TEST_P(PermanentReadError, UnreadableSlotsAndIndexPagesAreRepaired) {
+  start_cluster({.timing = {.scrub_period = 10s}, .limits = {.slot_map_bytes = GetParam()}});
   create_source({.row_count = 3000, .dimension = 4});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
   fold_and_restart();
@@ -144,13 +149,15 @@ TEST_F(ReadError, PermanentlyUnreadableSlotsAndIndexPagesAreRepaired) {
   ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
   ServerNode& server = cluster_->servers[0];
   server.crash();
-  const std::string name = server.get_disk().list_files("symbols-").at(0);
-  for (uint64_t block_index = 0; block_index < 20; block_index += 2)
-    server.get_disk().make_block_unreadable(name, block_index);
+  for (const std::string& name : server.get_disk().list_files("symbols-")) {
+    for (uint64_t block_index = 0; block_index < 20; block_index += 2)
+      server.get_disk().make_block_unreadable(name, block_index);
+  }
   server.start();
   run_for(40s);
   ASSERT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
-  EXPECT_GT(get_probe_count("storage.lost_tags"), 0);
+  EXPECT_GT(server.get_status().corrupt_symbols, 0);
+  EXPECT_EQ(get_probe_count("storage.lost_tags") > 0, GetParam() < 1 << 20);
   const uint64_t corrupt_count = server.get_status().corrupt_symbols;
   run_for(20s);
   EXPECT_EQ(server.get_status().corrupt_symbols, corrupt_count);

@@ -9,7 +9,7 @@ using RepairMemory = SnapshotScenario;
 
 TEST_F(RepairMemory, UnreadableIndexPagesOfSeveralTablesWithLargeRowsAreRepaired) {
   constexpr size_t kRowCount = 12'288;
-  start_cluster({.code = "replica3"});
+  start_cluster({.code = "replica3", .limits = {.slot_map_bytes = 1}});
   std::vector<std::pair<TableSpec, int64_t>> first_rows;
   for (const char* name : {"first", "second", "third", "fourth"}) {
     const auto start_creation = [&](TableCallback on_complete) {

@@ -78,7 +78,11 @@ TEST_F(SlowDisk, APrimaryWithALongReadQueueLoadsItsRowsFromPeers) {
   codes.reserve(writes.size());
   for (const PendingCall& write : writes) codes.push_back(wait_for_call(write));
   EXPECT_EQ(codes.front(), ErrorCode::kOk);  // Its read found an empty queue.
-  EXPECT_THAT(codes, testing::Each(testing::AnyOf(ErrorCode::kOk, ErrorCode::kOutcomeUnknown)));
+  // A write that times out in the client's window is kBusy, and one that was sent is kOutcomeUnknown.
+  for (const PendingCall& write : writes) {
+    EXPECT_THAT((*write)->code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kOutcomeUnknown, ErrorCode::kBusy));
+    EXPECT_TRUE((*write)->ok() || (*write)->message.find("timed out") != std::string::npos);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::Each(ErrorCode::kOk)), "codes");
   EXPECT_FALSE(cluster_->get_view(0).members[kPrimary].is_lagging);
   EXPECT_EQ(get_eviction_count(), eviction_count);

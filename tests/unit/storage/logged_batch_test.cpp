@@ -13,8 +13,7 @@ class LoggedBatchTest : public testing::Test {
   // The slot's index entry is the one byte `tag`, at offset `stripe` of its page.
   void add_slot(StripeId stripe, uint8_t tag, FileLocation page_location = {}) {
     const Buffer symbol(kDefinition.shape.symbol_bytes, std::byte{tag});
-    batch_.add_slot({kDefinition, stripe, page_location, stripe, {std::byte{tag}}},
-                    {.stripe = stripe, .index_entry = {.tag = tag}, .symbol = symbol});
+    batch_.add_slot({kDefinition, stripe, page_location, stripe, {std::byte{tag}}}, {tag, symbol});
   }
 
   Buffer overlay_zero_page(FileLocation location) const {
@@ -33,9 +32,9 @@ TEST_F(LoggedBatchTest, ARewriteReplacesItsSlotWithoutMoreMemory) {
   EXPECT_EQ(batch_.get_memory_bytes(), memory_bytes);
   EXPECT_EQ(batch_.get_slots().size(), 200);
   for (StripeId stripe = 0; stripe < 200; ++stripe)
-    ASSERT_EQ(verify_slot({kDefinition.instance, stripe}, batch_.find_slot(kBucketKey, stripe)),
+    ASSERT_EQ(verify_slot({kDefinition.instance, stripe}, batch_.find_slot(kBucketKey, stripe)->content),
               2 - stripe % 2);
-  EXPECT_TRUE(batch_.find_slot(kBucketKey, 200).empty());
+  EXPECT_EQ(batch_.find_slot(kBucketKey, 200), nullptr);
 }
 
 TEST_F(LoggedBatchTest, OverlaysOnlyTheWritesToThePageAtTheLocation) {

@@ -22,6 +22,7 @@ class CrashScenario : public StoreHarness {
                .max_open_files = random_.draw_element<size_t>({1, 512}),
                .cache_bytes = random_.draw_element<uint64_t>({0, 1024, 6000, 20'000, 1 << 20}),
                .index_cache_bytes = random_.draw_element<uint64_t>({0, 1024, 1 << 20}),
+               .slot_map_bytes = random_.draw_element<uint64_t>({0, 500, 1 << 20, 1 << 20}),
                .hit_rate_window_reads = random_.draw_element<uint32_t>({1, 4, 512})};
     disk.get_behavior().sector_bytes = random_.draw_element<size_t>({512, 4096});
     disk.get_behavior().is_memory_backed = random_.draw_boolean(0.25);
@@ -58,6 +59,8 @@ class CrashScenario : public StoreHarness {
       crash_randomly();
     }
     disk.get_behavior().write_error_probability = 0;
+    // A store on the smaller disk has no spare space, and so reuses each slot.
+    disk.get_behavior().capacity_bytes = uint64_t{1} << random_.draw_element({30U, 40U});
     if (!reopen_store().ok()) return false;
     StoreContent found;
     for (const TableId id : store->list_tables()) {
@@ -86,6 +89,7 @@ class CrashScenario : public StoreHarness {
     }
     const StripeId stripe = random_.draw_index(2) * (shape.stripe_count - 10) + random_.draw_index(10);
     const size_t choice = random_.draw_index(100);
+    if (choice < 12) return stage_random_symbols(shape, stripe);
     if (choice < 25) return write_and_model(shape, stripe);
     if (choice < 45) return start_symbol_read(shape, stripe);
     if (choice < 52) return start_tags_read(shape, stripe / shape.bucket_stripes);
@@ -107,6 +111,22 @@ class CrashScenario : public StoreHarness {
   void write_and_model(const TableShape& shape, StripeId stripe) {
     model_.add_change({kWrite, shape.id, stripe, ++last_tag_});
     write_symbol(shape, stripe, last_tag_);
+  }
+
+  void stage_random_symbols(const TableShape& shape, StripeId first_stripe) {
+    for (StripeId stripe = first_stripe; stripe < first_stripe + 3; stripe += random_.draw_integer(1, 2)) {
+      ++last_tag_;
+      if (store->stage_symbol(shape.id, stripe, last_tag_, make_symbol(last_tag_, shape.symbol_bytes)))
+        replaced_tags_[last_tag_] = model_.get_tag(shape.id, stripe);
+    }
+    if (random_.draw_boolean(0.2)) return;
+    store->write_staged_symbols([this](const StagedSymbol& staged) {
+      EXPECT_EQ(decode_symbol(SymbolState::kPresent, staged.symbol), staged.tag);
+      if (!staged.is_current || random_.draw_boolean(0.1)) return;
+      EXPECT_EQ(model_.get_tag(staged.table, staged.stripe), replaced_tags_.at(staged.tag));
+      model_.add_change({kWrite, staged.table, staged.stripe, staged.tag});
+      write_symbol(kShapes[staged.table - 1], staged.stripe, staged.tag);
+    });
   }
 
   void start_symbol_read(const TableShape& shape, StripeId stripe) {
@@ -210,6 +230,7 @@ class CrashScenario : public StoreHarness {
   StoreModel model_{{}, {}};
   std::vector<DiskSnapshot> snapshots_;
   uint64_t last_tag_ = 0;  // Consecutive tags often cancel in an XOR, which a weak tag checksum would miss.
+  std::map<uint64_t, uint64_t> replaced_tags_;  // By the tag of a staged symbol.
   uint64_t last_import_tag_ = 0;
   uint64_t last_written_import_tag_ = 0;
   bool is_damaged_ = false;
@@ -226,9 +247,10 @@ void run_seeds(Faults faults, std::initializer_list<const char*> required_probes
 }
 
 TEST(RandomCrashTest, RecoversAPrefixWithAllSyncedChanges) {
-  run_seeds(Faults::kCrashes, {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
-                               "storage.read_raced_with_write", "storage.blocking_page_read",
-                               "storage.store_failure", "storage.direct_read"});
+  run_seeds(Faults::kCrashes,
+            {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
+             "storage.read_raced_with_write", "storage.blocking_page_read", "storage.store_failure",
+             "storage.direct_read", "storage.staged_symbol_installed", "storage.slot_reused"});
 }
 
 TEST(RandomCrashTest, DamageNeverYieldsWrongBytesOrAbsence) {

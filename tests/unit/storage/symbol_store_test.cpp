@@ -243,12 +243,12 @@ TEST_F(SymbolStoreTest, NoDamageToTheCheckpointOrLogFilesDropsChangesSilently) {
 
 TEST_F(SymbolStoreTest, AnUnknownFormatVersionIsRefusedAndKept) {
   Buffer header = read_file("checkpoint", 0, 48);
-  header[12] = std::byte{3};
+  header[12] = std::byte{4};
   wire::encode_into(header.data(), hash_bytes(Bytes(header).subspan(8)));
   write_file("checkpoint", 0, header);
   const absl::Status status = reopen_store();
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
-  EXPECT_THAT(std::string(status.message()), HasSubstr("format version 3"));
+  EXPECT_THAT(std::string(status.message()), HasSubstr("format version 4"));
   EXPECT_EQ(read_file("checkpoint", 0, 48), header);
 }
 

@@ -1,0 +1,224 @@
+// Mapped symbols, and writes that reach their slots before the log.
+#include <numeric>
+
+#include "unit/storage/store_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StagedWriteTest : public SymbolStoreTest {
+ protected:
+  static constexpr TableShape kCreatedShape{2, 1000, 256, 4096};
+  static constexpr TableShape kImportedShape{3, 1000, 256, 1024, /*is_dense=*/true};
+
+  void SetUp() override {
+    options = {
+        .checkpoint_log_bytes = 4096, .cache_bytes = 0, .index_cache_bytes = 0, .slot_map_bytes = 1 << 20};
+    observer.max_record_bytes = 1;
+    SymbolStoreTest::SetUp();
+    store->create_table(kCreatedShape);
+    store->create_table(kImportedShape);
+  }
+
+  bool stage_symbol(const TableShape& shape, StripeId stripe, uint64_t tag) {
+    return store->stage_symbol(shape.id, stripe, tag, make_symbol(tag, shape.symbol_bytes));
+  }
+
+  void start_batch() {
+    store->write_staged_symbols([this](const StagedSymbol& staged) {
+      ++delivered_count_;
+      if (!staged.is_current) return;
+      EXPECT_TRUE(store->write_symbol(staged.table, staged.stripe, staged.tag, staged.symbol, {}));
+    });
+  }
+
+  void write_batch() {
+    const size_t delivered_count = delivered_count_;
+    start_batch();
+    ASSERT_TRUE(wait_until([&] { return delivered_count_ > delivered_count; }));
+    ASSERT_TRUE(sync_store());
+  }
+
+  // Gives each stripe the tag `first_tag` + stripe.
+  void rewrite_table(const TableShape& shape, uint64_t first_tag) {
+    for (StripeId stripe = 0; stripe < shape.stripe_count; ++stripe)
+      ASSERT_TRUE(stage_symbol(shape, stripe, first_tag + stripe));
+    write_batch();
+  }
+
+  void expect_tags(const TableShape& shape, uint64_t first_tag) {
+    for (StripeId stripe = 0; stripe < shape.stripe_count; ++stripe)
+      ASSERT_EQ(read_symbol(shape, stripe), first_tag + stripe);
+  }
+
+  void import_table() {
+    std::vector<uint64_t> tags(kImportedShape.bucket_stripes);
+    for (StripeId first = 0; first < kImportedShape.stripe_count; first += tags.size()) {
+      std::iota(tags.begin(), tags.end(), first + 1);
+      ASSERT_TRUE(import_symbols(kImportedShape, first, tags));
+    }
+    ASSERT_TRUE(sync_imports(kImportedShape));
+  }
+
+  void reopen_after_power_loss() {
+    disk.lose_power();
+    ASSERT_TRUE(reopen_store().ok());
+  }
+
+  size_t delivered_count_ = 0;
+};
+
+TEST_F(StagedWriteTest, TheLogHasNoCopyOfAStagedSymbol) {
+  options.checkpoint_log_bytes = 64 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  rewrite_table(kCreatedShape, 1);
+  EXPECT_LT(disk.get_file_bytes("log-"), kCreatedShape.stripe_count * kCreatedShape.symbol_bytes / 8);
+  reopen_after_power_loss();
+  expect_tags(kCreatedShape, 1);
+}
+
+TEST_F(StagedWriteTest, ASymbolIsInvisibleUntilItIsWritten) {
+  write_symbol(kCreatedShape, 5, 1);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 5, 2));
+  store->write_staged_symbols([this](const StagedSymbol&) { ++delivered_count_; });
+  wait_until_idle();
+  EXPECT_EQ(delivered_count_, 1);
+  EXPECT_EQ(read_symbol(kCreatedShape, 5), 1);
+  reopen_after_power_loss();
+  EXPECT_EQ(read_symbol(kCreatedShape, 5), 1);
+}
+
+TEST_F(StagedWriteTest, ALaterWriteOrDropOutdatesAStagedSymbol) {
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 5, 1));
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 6, 2));
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 6, 3));
+  write_symbol(kCreatedShape, 5, 4);
+  write_batch();
+  EXPECT_EQ(read_symbol(kCreatedShape, 5), 4);
+  EXPECT_EQ(read_symbol(kCreatedShape, 6), 2);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 7, 5));
+  store->drop_table(kCreatedShape.id);
+  store->create_table(kCreatedShape);
+  wait_until_idle();
+  write_batch();
+  EXPECT_EQ(read_symbol(kCreatedShape, 7), kAbsentTag);
+  EXPECT_THAT(disk.list_files("symbols-"), testing::IsEmpty());
+}
+
+TEST_F(StagedWriteTest, ARewrittenSymbolTakesOneDeviceRead) {
+  import_table();
+  rewrite_table(kImportedShape, 5000);
+  reopen_after_power_loss();
+  disk.get_behavior().cache_miss_probability = 1;
+  const uint64_t read_count = disk.get_device_read_count();
+  expect_tags(kImportedShape, 5000);
+  EXPECT_EQ(disk.get_device_read_count() - read_count, kImportedShape.stripe_count);
+}
+
+TEST_F(StagedWriteTest, RewritesReuseTheVacatedSlotsAcrossRestarts) {
+  import_table();
+  const uint64_t imported_bytes = disk.get_file_bytes("symbols-");
+  for (uint64_t pass = 1; pass <= 12; ++pass) {
+    rewrite_table(kImportedShape, pass * 5000);
+    pass % 3 == 0 ? reopen_after_power_loss() : wait_until_idle();
+    // The next checkpoint frees the slots.
+    store->append_record(make_symbol(1, 1 << 20));
+    wait_until_idle();
+    expect_tags(kImportedShape, pass * 5000);
+  }
+  EXPECT_LE(disk.get_file_bytes("symbols-"), 2 * imported_bytes);
+}
+
+// The log has an image for the vacated slot, which a replay would write over its next symbol.
+TEST_F(StagedWriteTest, ASlotIsNotReusedBeforeACheckpoint) {
+  options.checkpoint_log_bytes = 64 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  for (StripeId stripe = 0; stripe < kCreatedShape.stripe_count; ++stripe)
+    write_symbol(kCreatedShape, stripe, 1);
+  for (uint64_t pass = 1; pass <= 2; ++pass) rewrite_table(kCreatedShape, pass * 5000);
+  reopen_after_power_loss();
+  expect_tags(kCreatedShape, 10'000);
+}
+
+TEST_F(StagedWriteTest, ADiskWithoutSpareSpaceGetsNoFurtherSlots) {
+  import_table();
+  disk.get_behavior().capacity_bytes = 1 << 30;
+  reopen_after_power_loss();
+  const uint64_t imported_bytes = disk.get_file_bytes("symbols-");
+  EXPECT_FALSE(stage_symbol(kImportedShape, 5, 9000));
+  write_symbol(kImportedShape, 5, 9000);
+  wait_until_idle();
+  EXPECT_EQ(disk.get_file_bytes("symbols-"), imported_bytes);
+  EXPECT_EQ(read_symbol(kImportedShape, 5, ReadMode::kFromDevice), 9000);
+}
+
+TEST_F(StagedWriteTest, ABatchThatFindsTheDiskFullIsLoggedInstead) {
+  import_table();
+  for (StripeId stripe = 0; stripe < 100; ++stripe) ASSERT_TRUE(stage_symbol(kImportedShape, stripe, 9000));
+  disk.get_behavior().capacity_bytes = disk.get_allocated_bytes();
+  write_batch();
+  EXPECT_TRUE(observer.failure.ok());
+  reopen_after_power_loss();
+  for (StripeId stripe = 0; stripe < 100; ++stripe) ASSERT_EQ(read_symbol(kImportedShape, stripe), 9000);
+}
+
+TEST_F(StagedWriteTest, ABatchThatTimesOutIsLoggedInstead) {
+  disk.get_behavior().write_job_delay = 60s;
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 5, 1));
+  start_batch();
+  events.run_for(kStagedWriteTimeout + 1ms);
+  EXPECT_EQ(delivered_count_, 1);
+  EXPECT_FALSE(stage_symbol(kCreatedShape, 6, 2));
+  ASSERT_TRUE(sync_store());
+  reopen_after_power_loss();
+  EXPECT_EQ(read_symbol(kCreatedShape, 5), 1);
+}
+
+// The checkpoint has deferred bytes for a slot that is free.
+TEST_F(StagedWriteTest, AReplayOfDeferredWritesDamagesNoStagedSymbol) {
+  write_symbol(kCreatedShape, 0, 1);
+  wait_until_idle();
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 2));
+  write_batch();
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 3));  // Is outdated, and so leaves a third slot free.
+  disk.make_block_unreadable(disk.list_files("symbols-").at(0), 0);
+  write_symbol(kCreatedShape, 0, 4);
+  write_batch();
+  disk.get_behavior().capacity_bytes = 1 << 30;
+  reopen_after_power_loss();
+  disk.make_blocks_readable(disk.list_files("symbols-").at(0));
+  for (const StripeId stripe : {1, 2}) {
+    if (stage_symbol(kCreatedShape, stripe, 10 + stripe)) write_batch();
+  }
+  reopen_after_power_loss();
+  EXPECT_EQ(read_symbol(kCreatedShape, 0), 4);
+  EXPECT_EQ(read_symbol(kCreatedShape, 1), 11);
+}
+
+TEST_F(StagedWriteTest, AFullSlotMapLeavesFurtherSymbolsToIndexPages) {
+  options.slot_map_bytes = 1000;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  for (StripeId stripe = 0; stripe < 256; ++stripe) write_symbol(kCreatedShape, stripe, stripe + 1);
+  EXPECT_EQ(store->get_page_entries(kCreatedShape.id, 0).stripes.size(), 256 - 50);
+  EXPECT_FALSE(stage_symbol(kCreatedShape, 256, 9000));
+  EXPECT_TRUE(stage_symbol(kCreatedShape, 0, 9000));
+  store->lose_tags(kCreatedShape.id, 0);
+  EXPECT_EQ(read_symbol(kCreatedShape, 49), 50);
+  EXPECT_EQ(read_symbol(kCreatedShape, 50), kCorruptTag);
+}
+
+TEST_F(StagedWriteTest, AMissingFileOfExtraSlotsIsDataLoss) {
+  rewrite_table(kCreatedShape, 1);
+  reopen_after_power_loss();
+  close_store();
+  ASSERT_TRUE(disk.remove_random_file("symbols-"));
+  EXPECT_TRUE(absl::IsDataLoss(reopen_store()));
+}
+
+}  // namespace
+}  // namespace batchstore
