@@ -10,6 +10,7 @@
 #include "client/phases/phase_names.h"
 #include "final_flush.h"
 #include "operation.h"
+#include "row_sums.h"
 #include "tensor_file/table_transfer.h"
 
 namespace batchstore::python {
@@ -308,5 +309,6 @@ NB_MODULE(_native, module) {
   batchstore::python::bind_enums(module);
   batchstore::python::bind_operation(module);
   batchstore::python::bind_classes(module);
+  batchstore::python::bind_row_sums(module);
   module.def("fail_process_at_exit", &batchstore::client::fail_process_at_exit);
 }

@@ -14,6 +14,7 @@ from batchstore.torch._autograd import GatheredRows, create_proxy
 from batchstore.torch._lookup import PrefetchedInput, check_weights, create_handle
 from batchstore.torch._options import SaveRows, convert_flag, convert_save_rows
 from batchstore.torch._pickling import HandleHolder
+from batchstore.torch._pooling import Bags, find_bags, sum_bags
 from batchstore.torch._version import is_compiling
 from batchstore.torch._weight import TableWeight, open_weight
 
@@ -271,7 +272,18 @@ class EmbeddingBag(TableModule, torch.nn.EmbeddingBag):
         offsets: torch.Tensor | None = None,
         per_sample_weights: torch.Tensor | None = None,
     ) -> torch.Tensor:
-        return self.pool_rows(_fetch_embedding(self, input), offsets, per_sample_weights)
+        embedding = _fetch_embedding(self, input)
+        if embedding.rows.requires_grad and (bags := self.find_bags(embedding, offsets, per_sample_weights)):
+            return sum_bags([bags])
+        return self.pool_rows(embedding, offsets, per_sample_weights)
+
+    def find_bags(
+        self, embedding: LocalEmbedding, offsets: torch.Tensor | None, per_sample_weights: torch.Tensor | None
+    ) -> Bags | None:
+        """Returns None unless sum_bags can replace pool_rows."""
+        if self.mode != "sum" or per_sample_weights is not None or embedding.padding_idx is not None:
+            return None
+        return find_bags(embedding.rows, embedding.indices, offsets, self.include_last_offset)
 
     def pool_rows(
         self, embedding: LocalEmbedding, offsets: torch.Tensor | None, per_sample_weights: torch.Tensor | None

@@ -318,20 +318,18 @@ def _copy_gradients_to_host(
 ) -> dict[TableWeight, tuple[NDArray[np.int64], NDArray[Any]]]:
     """Returns the ids and finite values of each gradient. Copies from a GPU share one wait.
 
-    Those on the CPU are copied too, because torch cannot resize a tensor that NumPy has seen.
+    Values on the CPU are not copied. After Tensor.numpy, unlike DLPack, torch could not resize them.
     """
     copies = []
     for gradient in gradients.values():
-        options = {"non_blocking": gradient.is_cuda, "copy": True}
         dtype = torch.float64 if gradient.dtype == torch.float64 else torch.float32
-        copies.append(
-            (gradient._indices().to("cpu", **options), gradient._values().to("cpu", dtype, **options))
-        )
+        ids = gradient._indices().to("cpu", non_blocking=gradient.is_cuda, copy=True)
+        copies.append((ids, gradient._values().to("cpu", dtype, non_blocking=gradient.is_cuda)))
     for device in {gradient.device for gradient in gradients.values() if gradient.is_cuda}:
         torch.cuda.current_stream(device).synchronize()
     arrays = {}
     for weight, (ids, values) in zip(gradients, copies, strict=True):
-        arrays[weight] = _, value_array = ids.numpy()[0], values.numpy()
+        arrays[weight] = _, value_array = ids.numpy()[0], np.from_dlpack(values.detach())
         if not np.isfinite(value_array).all():
             raise NonFiniteError(
                 f"the gradient of table {weight.table.name!r} is not finite; nothing was written"

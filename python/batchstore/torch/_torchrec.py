@@ -22,6 +22,7 @@ from batchstore.torch._lookup import PrefetchedInput
 from batchstore.torch._modules import EmbeddingBag, LocalEmbedding, fetch_embeddings
 from batchstore.torch._options import SaveRows, convert_flag
 from batchstore.torch._pickling import HandleHolder
+from batchstore.torch._pooling import sum_bags
 
 
 def _find_table(source: Client | Mapping[str, Table], config: EmbeddingBagConfig) -> Table:
@@ -103,23 +104,33 @@ class EmbeddingBagCollection(HandleHolder, EmbeddingBagCollectionInterface, Fuse
         embeddings = fetch_embeddings(
             bags, self._collect_ids(features_by_name) if prefetched is None else prefetched
         )
-        pooled_rows = []
+        parts = []  # Per feature, its module and the arguments of pool_rows.
         for bag, names, embedding in zip(bags, self._feature_names, embeddings, strict=True):
             id_counts = [features_by_name[name].values().numel() for name in names]
-            parts = embedding.indices.split(id_counts) if len(names) > 1 else [embedding.indices]
-            for name, indices in zip(names, parts, strict=True):
+            index_parts = embedding.indices.split(id_counts) if len(names) > 1 else [embedding.indices]
+            for name, indices in zip(names, index_parts, strict=True):
                 feature = features_by_name[name]
                 weights = feature.weights().to(embedding.rows.dtype) if self._is_weighted else None
-                pooled_rows.append(
-                    bag.pool_rows(
-                        LocalEmbedding(indices, embedding.rows, embedding.padding_idx),
-                        feature.offsets(),
-                        weights,
-                    ).float()
+                parts.append(
+                    (
+                        bag,
+                        (
+                            LocalEmbedding(indices, embedding.rows, embedding.padding_idx),
+                            feature.offsets(),
+                            weights,
+                        ),
+                    )
                 )
         all_names = [name for names in self._feature_names for name in names]
         inverse_indices = reorder_inverse_indices(features.inverse_indices_or_none(), all_names)
-        values = process_pooled_embeddings(pooled_rows, inverse_indices)
+        is_trained = any(each.rows.requires_grad for each in embeddings)
+        found = [bag.find_bags(*arguments) for bag, arguments in parts] if is_trained else [None]
+        bags_by_feature = [each for each in found if each and each.bag_count == features.stride()]
+        if len(bags_by_feature) == len(parts) and not inverse_indices.numel():
+            values = sum_bags(bags_by_feature)
+        else:
+            pooled_rows = [bag.pool_rows(*arguments).float() for bag, arguments in parts]
+            values = process_pooled_embeddings(pooled_rows, inverse_indices)
         return KeyedTensor(keys=self._output_names, values=values, length_per_key=self._output_lengths)
 
     def _collect_ids(self, features_by_name: Mapping[str, JaggedTensor]) -> list[torch.Tensor]:

@@ -11,6 +11,7 @@ import pytest
 import torch
 from batchstore.torch import Embedding, EmbeddingBag, SparseSGD
 from support.local_cluster import REPOSITORY
+from support.torch_models import requires_torch_2
 from torch.testing import assert_close
 
 ALL_IDS = torch.arange(100)
@@ -46,6 +47,42 @@ def test_embedding_bag_matches_torch(table, mode, padding_idx, arguments):
     options = {"mode": mode, "padding_idx": padding_idx, "freeze": False}
     reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), **options)
     check_training(table, EmbeddingBag(table, **options), reference, *arguments)
+
+
+@requires_torch_2
+@pytest.mark.parametrize(
+    ("ids", "offsets", "include_last_offset"),
+    [
+        (IDS.T, None, True),
+        (IDS.flatten(), [0, 0, 2, 2, 9, 9], True),
+        (IDS.flatten(), [0, 0, 2, 9], False),
+        (IDS.flatten()[:0], [0, 0], False),
+        (IDS.flatten()[:0], [0, 0], True),
+    ],
+)
+def test_bag_has_the_first_and_second_derivatives_of_torch(table, ids, offsets, include_last_offset):
+    options = {"mode": "sum", "include_last_offset": include_last_offset}
+    module, rows = EmbeddingBag(table, freeze=False, **options), table.get(ALL_IDS).requires_grad_()
+    offsets = offsets and torch.tensor(offsets)
+    # torch's own bag has no second derivative, so the reference multiplies by the matrix of the bags.
+    matrix = torch.nn.functional.embedding_bag(ids, torch.eye(100), offsets, **options)
+    results = []
+    for output, weight in ((module(ids, offsets), module.weight), (matrix @ rows, rows)):
+        scale = torch.ones((), requires_grad=True)
+        (expanded,) = torch.autograd.grad(output.sum(), weight, retain_graph=True)
+        padded = torch.cat([output * scale, torch.ones_like(output)], 1)
+        (gradient,) = torch.autograd.grad(padded.pow(3).sum(), weight, create_graph=True)
+        second = torch.autograd.grad(gradient.to_dense().square().sum(), (weight, scale))
+        results.append([each.to_dense() for each in (output, expanded, gradient, *second)])
+    assert_close(*results, rtol=1e-4, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("ids", "offsets"), [(IDS.flatten(), None), (IDS, [0]), (IDS.flatten(), [1, 2]), (IDS.flatten(), [0, 10])]
+)
+def test_bag_refuses_the_offsets_that_torch_refuses(table, ids, offsets):
+    with pytest.raises((ValueError, RuntimeError), match="offsets"):
+        EmbeddingBag(table, "sum", freeze=False)(ids, offsets and torch.tensor(offsets))
 
 
 def test_per_sample_weights_and_last_offset_match_torch(table):

@@ -48,6 +48,26 @@ def generate_features(seed):
     return torchrec.KeyedJaggedTensor.from_lengths_sync(FEATURE_NAMES, ids, lengths, torch.rand(len(ids)))
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_summed_tables_of_different_widths_match_torchrec(create_table, is_frozen):
+    configs = [
+        torchrec.EmbeddingBagConfig(100, 4, "users", feature_names=["a", "b"]),
+        torchrec.EmbeddingBagConfig(100, 36, "products", feature_names=["c", "a"]),
+    ]
+    tables = {
+        each.name: create_table(dim=each.embedding_dim, unwritten_rows="random", initial_scale=1)
+        for each in configs
+    }
+    collection = batchstore.torch.EmbeddingBagCollection(tables, configs, freeze=False)
+    (reference := torchrec.EmbeddingBagCollection(configs)).load_state_dict(collection.state_dict())
+    results = []
+    for model in (collection, reference):
+        model.embedding_bags["users"].requires_grad_(not is_frozen)
+        (output := model(generate_features(0)).values()).sin().sum().backward()
+        results.append([output, *(each.grad.to_dense() for each in model.parameters() if each.requires_grad)])
+    torch.testing.assert_close(*results)
+
+
 def make_dlrm(collection):
     torch.manual_seed(0)
     return dlrm.DLRM(collection, 3, [8, 4], [8, 1])
