@@ -7,3 +7,10 @@
 #else
 #define BATCHSTORE_VECTOR_CLONES
 #endif
+
+// Also inlines the function's callees, so that they get each width. Clang refuses that combination.
+#if defined(__clang__)
+#define BATCHSTORE_FLATTENED_VECTOR_CLONES
+#else
+#define BATCHSTORE_FLATTENED_VECTOR_CLONES [[gnu::flatten]] BATCHSTORE_VECTOR_CLONES
+#endif

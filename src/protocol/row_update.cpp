@@ -136,11 +136,9 @@ bool apply_gradient(const OptimizerStep& step, uint64_t random_seed, Bytes gradi
   return true;
 }
 
-BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] bool apply_typed_gradient(DataType data_type,
-                                                                    const OptimizerStep& step,
-                                                                    uint64_t random_seed, Bytes gradient,
-                                                                    MutableBytes content,
-                                                                    MutableBytes state) {
+BATCHSTORE_FLATTENED_VECTOR_CLONES bool apply_typed_gradient(DataType data_type, const OptimizerStep& step,
+                                                             uint64_t random_seed, Bytes gradient,
+                                                             MutableBytes content, MutableBytes state) {
   return visit_float_format(data_type, [&]<typename Format>(Format) {
     return apply_gradient<Format>(step, random_seed, gradient, content, state);
   });

@@ -94,15 +94,15 @@ void fill_random_elements(std::byte* content, size_t byte_count, uint64_t state,
   }
 }
 
-BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] void add_typed_elements(DataType data_type, MutableBytes content,
-                                                                  Bytes delta) {
+BATCHSTORE_FLATTENED_VECTOR_CLONES void add_typed_elements(DataType data_type, MutableBytes content,
+                                                           Bytes delta) {
   visit_float_format(data_type, [&]<typename Format>(Format) {
     add_elements<Format>(content.data(), delta.data(), content.size());
   });
 }
 
-BATCHSTORE_VECTOR_CLONES [[gnu::flatten]] void fill_random_content(const TableOptions& options,
-                                                                   uint64_t state, MutableBytes content) {
+BATCHSTORE_FLATTENED_VECTOR_CLONES void fill_random_content(const TableOptions& options, uint64_t state,
+                                                            MutableBytes content) {
   visit_float_format(options.data_type, [&]<typename Format>(Format) {
     fill_random_elements<Format>(content.data(), content.size(), state, options.initial_scale);
   });
