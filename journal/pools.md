@@ -48,10 +48,5 @@ succeeded while the old pool still served the first one.
 | option | result |
 |---|---|
 | Every publication waits for all pools | Rejected on paper: a failed pool stops all imports. |
-| The catalog keeps each removal until its pool confirms it | Exact, but a second etcd write and view change for every drop. Not built. |
-| `released_names` also records the removal of a name from a pool | Built, with no new stored field (`pool_names.pml`). The record ends after 256 changes, which leaves a known issue. |
-
-## Left for migration
-
-Group ids are global, and `TableSpec::list_groups` names a table's groups. The active groups are still a prefix of the ids (`Catalog::group_count`), so removing a group needs a state per group, and a way to move
-`get_operation_group`. A table's pool never changes yet: `TableContext`, `TableReference::pool` and `TableDirectory` rely on that.
+| The catalog keeps each removal until its pool confirms it | Exact, but a second etcd write and view change for every drop. |
+| `released_names` also records the removal of a name from a pool | Built first. The record ended after 256 changes, which gave a wrong answer, so [the second option replaced it](names.md). |

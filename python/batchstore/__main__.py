@@ -1,0 +1,5 @@
+"""`python -m batchstore` runs the `batchstore` command."""
+
+from batchstore._command import main
+
+main()
