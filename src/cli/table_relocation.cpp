@@ -131,11 +131,15 @@ absl::StatusOr<std::vector<TableSpec>> TableRelocation::list_unbalanced_tables(P
 }
 
 absl::Status TableRelocation::migrate_table(const TableSpec& table, PoolId destination) const {
-  const Result<Table> handle = client_.open_table(table.name, {.creation_id = table.creation_id});
+  const Result<Table> handle = client_.open_table(table.name, {.creation_id = table.get_origin_id()});
   Status status = handle.get_status();
   TransferProgress progress(fmt::format("Migrating {}", table.name));
   if (status.ok()) status = handle->migrate(config_.get_pool(destination).pool_name, progress.get_callback());
-  return status.code == ErrorCode::kNotFound ? absl::OkStatus() : convert_client_status(status);
+  if (status.code == ErrorCode::kNotFound) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const Catalog catalog, read_catalog());
+    if (!has_table(catalog, table)) return absl::OkStatus();
+  }
+  return convert_client_status(status);
 }
 
 absl::Status TableRelocation::migrate_tables(const std::vector<TableSpec>& tables, PoolId destination) const {
