@@ -190,8 +190,7 @@ void ClientThread::refresh_bindings(const OperationPointer& operation, Status re
         status = part.state_binding->update_entry(reply->catalog.tables, part.state_spec);
       if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
     }
-    if (!status.ok())
-      return complete_operation(operation, status.code == refusal.code ? refusal : std::move(status));
+    if (!status.ok()) return complete_operation(operation, status.code == refusal.code ? refusal : status);
     const auto get_id = [](const CallPart& part) { return part.binding->get_spec()->id; };
     if (refusal.ok() || !std::ranges::equal(parts, used_ids, {}, get_id)) return start_parts(operation);
     // A cached catalog may lack the migration.

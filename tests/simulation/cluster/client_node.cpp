@@ -59,7 +59,7 @@ CallId ClientNode::start_read(RecordedTable& table, std::vector<int64_t> ids, Du
 }
 
 CallId ClientNode::start_attempts(std::vector<TableSpec> tables, bool follows, Duration deadline,
-                                  Attempt attempt, StatusCallback on_complete) {
+                                  const Attempt& attempt, StatusCallback on_complete) {
   if (!follows) return attempt(tables, std::move(on_complete));
   return attempt(tables, [=, this, on_complete = std::move(on_complete)](const Status& status) mutable {
     if (status.code != ErrorCode::kNotFound) return on_complete(status);

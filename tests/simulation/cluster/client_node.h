@@ -49,8 +49,8 @@ class ClientNode final : public Node {
   // Starts a call on copies of `tables`. If `follows`, repeats it on their new entries after a migration, as
   // the public client does.
   using Attempt = std::function<CallId(std::span<const TableSpec>, StatusCallback)>;
-  CallId start_attempts(std::vector<TableSpec> tables, bool follows, Duration deadline, Attempt attempt,
-                        StatusCallback on_complete);
+  CallId start_attempts(std::vector<TableSpec> tables, bool follows, Duration deadline,
+                        const Attempt& attempt, StatusCallback on_complete);
 
   ClientCore& get_core() { return *core_; }
 
