@@ -57,7 +57,11 @@ class EpollLoop final : public EventLoop {
   void defer_input_until(Duration deadline) override { input_deadline_ = deadline; }
 
   bool is_host_busy() override {
-    if (!host_load_) host_load_.emplace("/proc/uptime", static_cast<unsigned>(sysconf(_SC_NPROCESSORS_ONLN)));
+    if (!host_load_) {
+      cpu_set_t cores{};  // Stays empty on failure, which counts as not busy.
+      sched_getaffinity(0, sizeof cores, &cores);
+      host_load_.emplace("/proc/stat", cores);
+    }
     return host_load_->is_busy(get_time());
   }
 

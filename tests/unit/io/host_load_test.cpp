@@ -7,41 +7,55 @@
 namespace batchstore {
 namespace {
 
-using std::chrono::milliseconds;
+using std::chrono::seconds;
 
+cpu_set_t make_core_set(size_t core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  return cores;
+}
+
+// The thread may use only core 1, and core 0 is always idle.
 class HostLoadTest : public testing::Test {
  protected:
-  static constexpr unsigned kCoreCount = 4;
-
-  bool sample_after(Duration interval, double used_fraction) {
-    now_ += interval;
-    idle_seconds_ += (1 - used_fraction) * kCoreCount * std::chrono::duration<double>(interval).count();
-    const std::string text = fmt::format("{}.00 {:.2f}\n", now_ / std::chrono::seconds(1), idle_seconds_);
+  bool sample_second(int idle_percent, int io_wait_percent = 0) {
+    const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+    now_ += seconds(1);
+    idle_ticks_ += ticks_per_second * idle_percent / 100;
+    io_wait_ticks_ += ticks_per_second * io_wait_percent / 100;
+    const std::string text =
+        fmt::format("cpu  1 0 0 {0} 0 0 0\ncpu0 0 0 0 {0} 0 0 0\ncpu1 7 0 7 {1} {2} 0 0\nintr 1 2 3 4 5 6\n",
+                    now_ / seconds(1) * ticks_per_second, idle_ticks_, io_wait_ticks_);
     EXPECT_EQ(pwrite(file_.get(), text.data(), text.size(), 0), std::ssize(text));
     return load_.is_busy(now_);
   }
 
-  FileDescriptor file_{memfd_create("uptime", MFD_CLOEXEC)};
-  HostLoad load_{fmt::format("/proc/self/fd/{}", file_.get()).c_str(), kCoreCount};
+  FileDescriptor file_{memfd_create("stat", MFD_CLOEXEC)};
+  HostLoad load_{fmt::format("/proc/self/fd/{}", file_.get()).c_str(), make_core_set(1)};
   Duration now_{};
-  double idle_seconds_ = 0;
+  int64_t idle_ticks_ = 0;
+  int64_t io_wait_ticks_ = 0;
 };
 
 TEST_F(HostLoadTest, KeepsItsResultBetweenTheThresholds) {
-  EXPECT_FALSE(sample_after(milliseconds(100), 0.5));
-  EXPECT_TRUE(sample_after(milliseconds(100), 0.7));
-  EXPECT_TRUE(sample_after(milliseconds(100), 0.5));
-  EXPECT_FALSE(sample_after(milliseconds(100), 0.3));
+  EXPECT_FALSE(sample_second(/*idle_percent=*/50));
+  EXPECT_TRUE(sample_second(/*idle_percent=*/30));
+  EXPECT_TRUE(sample_second(/*idle_percent=*/50));
+  EXPECT_FALSE(sample_second(/*idle_percent=*/70));
+}
+
+TEST_F(HostLoadTest, WaitingForADiskIsNoLoad) {
+  EXPECT_FALSE(sample_second(/*idle_percent=*/0, /*io_wait_percent=*/90));
 }
 
 TEST_F(HostLoadTest, IgnoresAnIntervalNearTheResolutionOfTheFile) {
-  EXPECT_FALSE(sample_after(milliseconds(100), 0));
-  EXPECT_FALSE(sample_after(milliseconds(1), 0));
+  EXPECT_FALSE(sample_second(/*idle_percent=*/100));
+  EXPECT_FALSE(load_.is_busy(now_ + std::chrono::milliseconds(1)));
 }
 
-TEST_F(HostLoadTest, AnUnreadableFileIsNoLoad) {
-  EXPECT_FALSE(load_.is_busy(milliseconds(100)));
-  EXPECT_FALSE(HostLoad("/proc/self/missing", kCoreCount).is_busy(milliseconds(100)));
+TEST_F(HostLoadTest, AnEmptyOrMissingFileIsNoLoad) {
+  EXPECT_FALSE(load_.is_busy(seconds(1)));
+  EXPECT_FALSE(HostLoad("/proc/self/missing", make_core_set(1)).is_busy(seconds(1)));
 }
 
 }  // namespace
