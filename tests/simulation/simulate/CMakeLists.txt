@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED GLOBAL)
 list_sources(sources)
 add_executable(simulate ${sources})
-target_link_libraries(simulate PRIVATE batchstore_simulated_cluster CLI11::CLI11)
+target_link_libraries(simulate PRIVATE batchstore_client batchstore_simulated_cluster CLI11::CLI11)
 target_compile_definitions(simulate PRIVATE BATCHSTORE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
 # Halves the time of a large layout's seed (journal/build-time.md).
 find_library(MIMALLOC_LIBRARY mimalloc)

@@ -91,6 +91,11 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
     workers_.push_back(
         {.client = &cluster.clients[random_.draw_index(2)], .max_think_time = 1s, .migrates_tables = true});
   }
+  if (random_.draw_boolean(cluster.config.group_count > 1 ? 0.4 : 0.05)) {
+    workers_.push_back({.client = &cluster.clients.front(), .max_think_time = 1s, .publishes_names = true});
+    for (int count = 0; count < 2; ++count)
+      workers_.push_back({.client = &cluster.clients[1], .max_think_time = 100ms, .follows_names = true});
+  }
   if (!uses_optimizer_state) return;
   state_.emplace(cluster, has_migrations_);
   for (ClientNode& client : cluster.clients | std::views::take(3)) {
@@ -135,6 +140,11 @@ void Workload::schedule_call(Worker& worker) {
     Target& target = targets_[random_.draw_index(targets_.size())];
     if (worker.migrates_tables) return start_migration(worker, target);
     if (worker.manages_tables) return start_table_change(worker, timeout);
+    if (worker.publishes_names || worker.follows_names) {
+      auto on_complete = [this, &worker](const Status&) { schedule_call(worker); };
+      return worker.publishes_names ? names_.start_publisher_step(*worker.client, timeout, on_complete)
+                                    : names_.start_reader_step(*worker.client, timeout, on_complete);
+    }
     if (worker.uses_optimizer_state) {
       worker.call = state_->start_call(*worker.client, timeout,
                                        [this, &worker](const Status&) { schedule_call(worker); });

@@ -2,6 +2,7 @@
 // tables, one that uses snapshots, one that migrates tables, and some that use an optimizer state.
 #pragma once
 
+#include "simulation/simulate/name_workload.h"
 #include "simulation/simulate/snapshot_workload.h"
 #include "simulation/simulate/state_workload.h"
 
@@ -48,6 +49,8 @@ class Workload {
     bool reads_in_bulk = false;
     bool manages_snapshots = false;
     bool uses_optimizer_state = false;
+    bool publishes_names = false;
+    bool follows_names = false;
     bool migrates_tables = false;
     std::vector<const RecordedTable*> tables;  // Of the read or write in progress.
   };
@@ -89,6 +92,7 @@ class Workload {
                                 });
                               }};
   std::optional<StateWorkload> state_;
+  NameWorkload names_{cluster_};
   std::vector<uint64_t> dropped_tables_;  // By origin id.
   bool has_migrations_ = false;
   uint32_t table_name_count_ = 0;

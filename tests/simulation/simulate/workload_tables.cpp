@@ -147,7 +147,7 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
-    if (state_ && state_->owns_table(spec)) continue;
+    if (NameWorkload::owns_table(spec) || (state_ && state_->owns_table(spec))) continue;
     if (is_published(spec.state) && !spec.is_snapshot() && !spec.has_moved()) add_target_once(spec);
   }
 }
