@@ -395,6 +395,11 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
     const TableSpec* entry = previous.find_table(table.id);
     if (entry == nullptr || *entry != table) table.generation = catalog.generation;
   }
+  if (config.count_pools() > 1 && catalog.tables != previous.tables) {
+    std::vector<uint64_t>& generations = catalog.pool_generations;
+    generations.resize(std::max<size_t>(generations.size(), config.own_pool + 1));
+    generations[config.own_pool] = catalog.generation;
+  }
   return reply;
 }
 

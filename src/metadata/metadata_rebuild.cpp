@@ -23,7 +23,7 @@ struct LoggedState {
 };
 
 // Keeps the newest entry of each table, unless some catalog has dropped it or gave its id to another table.
-// Neither happens to an acknowledged table that still exists, since every group has logged it.
+// Neither happens to an acknowledged table that still exists, since every group of its pool has logged it.
 Catalog merge_catalogs(std::span<const LoggedState> groups) {
   absl::btree_map<TableId, TableSpec> tables;
   Catalog merged;
@@ -45,6 +45,57 @@ Catalog merge_catalogs(std::span<const LoggedState> groups) {
     merged.next_table_id = std::max(merged.next_table_id, catalog.next_table_id);
   }
   for (auto& [id, table] : tables) merged.tables.push_back(std::move(table));
+  return merged;
+}
+
+absl::Status check_distinct_tables(const ClusterConfig& config, const std::vector<TableSpec>& tables) {
+  const auto describe_table = [&](const TableSpec& table) {
+    const auto parent = std::ranges::find_if(tables, [&](const TableSpec& other) {
+      return other.id == table.parent_id && other.pool == table.pool;
+    });
+    return fmt::format("{}table \"{}\" of pool '{}'", parent == tables.end() ? "" : "an optimizer state of ",
+                       (parent == tables.end() ? table : *parent).name,
+                       config.get_pool(table.pool).pool_name);
+  };
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const TableSpec& left = tables[index];
+    for (const TableSpec& right : std::span(tables).subspan(index + 1)) {
+      const bool has_same_name = !right.name.empty() && left.name == right.name && is_published(left.state) &&
+                                 is_published(right.state);
+      if (left.id != right.id && !has_same_name) continue;
+      return make_failed_precondition(
+          "etcd went back while a pool was down, so {} and {} have the same {}; start the coordinators, "
+          "export "
+          "and drop the one whose pool serves, and repeat the command",
+          describe_table(left), describe_table(right), has_same_name ? "name" : "id");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A change is acknowledged once its own pools have it. So after etcd has gone back, the pools may have
+// acknowledged changes of different histories, and each decides on its own tables.
+absl::StatusOr<Catalog> merge_pool_catalogs(const ClusterConfig& config,
+                                            std::span<const LoggedState> groups) {
+  Catalog merged = merge_catalogs(groups);
+  const Catalog& newest = std::ranges::max_element(groups, {}, [](const LoggedState& group) {
+                            return group.catalog.generation;
+                          })->catalog;
+  const auto is_ancestor = [&](GroupId group) {
+    return is_descendant(newest, groups[group].catalog, config.get_pool_id(group));
+  };
+  if (config.count_pools() == 1 || std::ranges::all_of(list_remaining_groups(config), is_ancestor))
+    return merged;
+  merged.tables.clear();
+  for (PoolId pool = 0; pool < config.count_pools(); ++pool) {
+    std::vector<LoggedState> pool_groups;
+    for (const GroupId group : config.list_groups(pool)) pool_groups.push_back(groups[group]);
+    for (TableSpec& table : merge_catalogs(pool_groups).tables) {
+      if (table.pool == pool) merged.tables.push_back(std::move(table));
+    }
+  }
+  std::ranges::stable_sort(merged.tables, {}, &TableSpec::id);
+  BATCHSTORE_RETURN_IF_ERROR(check_distinct_tables(config, merged.tables));
   return merged;
 }
 
@@ -217,15 +268,17 @@ absl::Status check_merged_tables(const ClusterConfig& config, std::span<const Lo
 }
 
 // The counters of the result also exceed those of `floor`.
-ClusterMetadata make_metadata(const ClusterConfig& config, std::vector<LoggedState> groups,
+ClusterMetadata make_metadata(const ClusterConfig& config, Catalog merged, std::vector<LoggedState> groups,
                               const ClusterMetadata& floor) {
-  ClusterMetadata metadata{.catalog = merge_catalogs(groups)};
+  ClusterMetadata metadata{.catalog = std::move(merged)};
   Catalog& catalog = metadata.catalog;
   catalog.generation = std::max(catalog.generation, floor.catalog.generation) + kCounterMargin;
   catalog.rebuild_generation = catalog.generation;
   // A leader that cannot reach etcd may still serve any name.
-  for (PoolId pool = 0; config.count_pools() > 1 && pool < config.count_pools(); ++pool)
+  for (PoolId pool = 0; config.count_pools() > 1 && pool < config.count_pools(); ++pool) {
     catalog.pool_releases.push_back({kAnyNameHash, catalog.generation, pool});
+    catalog.pool_generations.push_back(catalog.generation);
+  }
   catalog.next_table_id = std::max(catalog.next_table_id, floor.catalog.next_table_id) + kCounterMargin;
   for (GroupId group = 0; group < groups.size(); ++group) {
     GroupView& view = metadata.views.emplace_back(std::move(groups[group].view));
@@ -265,7 +318,8 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config, co
                                                  replies, stored_view.members)));
     }
   }
-  return make_metadata(config, std::move(groups), {});
+  BATCHSTORE_ASSIGN_OR_RETURN(Catalog catalog, merge_pool_catalogs(config, groups));
+  return make_metadata(config, std::move(catalog), std::move(groups), {});
 }
 
 absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& config,
@@ -287,7 +341,8 @@ absl::StatusOr<ClusterMetadata> compute_adopted_metadata(const ClusterConfig& co
   for (LoggedState& state : groups) state.view.history_id = history_id;
   ClusterMetadata floor = stored;
   floor.catalog.generation = std::max(floor.catalog.generation, history_id);
-  ClusterMetadata metadata = make_metadata(config, std::move(groups), floor);
+  Catalog catalog = merge_catalogs(groups);
+  ClusterMetadata metadata = make_metadata(config, std::move(catalog), std::move(groups), floor);
   // As after a restore, no write through a handle of an earlier history applies.
   for (TableSpec& table : metadata.catalog.tables) {
     if (table.is_snapshot() || !is_published(table.state) || table.restore_source_id != 0) continue;

@@ -19,10 +19,16 @@ bool has_table(const Catalog& catalog, const TableSpec& table) {
   return entry != nullptr && is_same_table(*entry, table);
 }
 
-bool is_descendant(const Catalog& catalog, const Catalog& ancestor) {
+// The pool that has stored an acknowledged change has applied it too. So it leads in no history without that
+// change, and its generation there stays lower.
+bool is_descendant(const Catalog& catalog, const Catalog& ancestor, uint32_t pool) {
+  const std::vector<uint64_t>& generations = ancestor.pool_generations;
   return catalog.descends_from(ancestor.get_version()) &&
+         catalog.pool_generations.size() >= generations.size() &&
+         std::equal(generations.begin(), generations.end(), catalog.pool_generations.begin(),
+                    std::less_equal()) &&
          std::ranges::all_of(catalog.tables, [&](const TableSpec& table) {
-           return table.id >= ancestor.next_table_id || has_table(ancestor, table);
+           return table.pool != pool || table.id >= ancestor.next_table_id || has_table(ancestor, table);
          });
 }
 

@@ -62,6 +62,8 @@ struct Catalog {
   std::vector<ReleasedName> released_names;  // In the generations of recent_changes.
   std::vector<PoolRelease> pool_releases;    // Each stays until its pool has applied it.
   std::vector<GroupUse> group_uses;          // By group. The groups past its end are open.
+  // By pool, if there are several: the last generation in which one of its coordinators changed a table.
+  std::vector<uint64_t> pool_generations;
   std::string unknown_fields;
 
   GroupUse get_group_use(GroupId group) const {
@@ -97,9 +99,9 @@ struct Catalog {
 };
 BATCHSTORE_DECLARE_PROTOBUF(Catalog);
 
-// Like Catalog::descends_from, but the comparison of the tables also covers an `ancestor` that is older than
-// Catalog::recent_changes.
-bool is_descendant(const Catalog& catalog, const Catalog& ancestor);
+// Like Catalog::descends_from, but the comparisons of pool_generations and of the tables of `pool` also cover
+// an `ancestor` that is older than Catalog::recent_changes.
+bool is_descendant(const Catalog& catalog, const Catalog& ancestor, uint32_t pool);
 
 // Returns whether `catalog` has `table`, and not another one with its id.
 bool has_table(const Catalog& catalog, const TableSpec& table);

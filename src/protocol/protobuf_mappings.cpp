@@ -32,7 +32,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, cr
                            min_epoch, imported_row_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
-                           rebuild_generation, released_names, pool_releases, group_uses)
+                           rebuild_generation, released_names, pool_releases, group_uses, pool_generations)
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 

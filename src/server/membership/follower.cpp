@@ -136,7 +136,7 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   if (have_diverged(fence.view.get_lineage(), state.get_view().get_lineage())) return false;
   if (refuse_for_old_store(connection, fence)) return true;
   // A server that was out may have deleted a table in a discarded history. No catch-up restores a snapshot.
-  if (!is_descendant(fence.catalog, state.get_tables().get_catalog())) {
+  if (!is_descendant(fence.catalog, state.get_tables().get_catalog(), context_.environment.config.own_pool)) {
     monitor_.refuse_catalog(fence.view.term);
     return false;
   }
@@ -216,7 +216,7 @@ void Follower::handle_catalog_notice(const CatalogNotice& notice) {
   const Catalog& catalog = context_.state.get_tables().get_catalog();
   if (context_.get_epoch() == 0 || notice.epoch < context_.get_epoch() ||
       (notice.catalog.generation <= catalog.generation && !context_.state.keeps_dropped_snapshot()) ||
-      !is_descendant(notice.catalog, catalog)) {
+      !is_descendant(notice.catalog, catalog, context_.environment.config.own_pool)) {
     return;
   }
   BATCHSTORE_PROBE("server.catalog_adopted_while_out");

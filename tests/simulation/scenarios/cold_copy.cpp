@@ -28,7 +28,9 @@ std::optional<MetadataReply> query_metadata(SimulatedCluster& cluster, ServerId 
   return result;
 }
 
-absl::Status adopt_copy(SimulatedCluster& cluster) {
+namespace {
+
+absl::Status replace_metadata(SimulatedCluster& cluster, bool is_adoption) {
   std::ranges::for_each(cluster.coordinators, &Node::crash);
   cluster.world.events.run_for(1s);
   MetadataReplies replies;
@@ -40,13 +42,22 @@ absl::Status adopt_copy(SimulatedCluster& cluster) {
   const Adoption adoption{.min_history_id = static_cast<uint64_t>(cluster.world.events.get_time() / 1us)};
   BATCHSTORE_ASSIGN_OR_RETURN(
       const ClusterMetadata metadata,
-      compute_adopted_metadata(cluster.config, {cluster.layout}, replies, stored, adoption));
+      is_adoption ? compute_adopted_metadata(cluster.config, cluster.layouts, replies, stored, adoption)
+                  : compute_metadata(cluster.config, cluster.layouts, replies, stored));
   MetadataService& etcd = cluster.world.metadata;
   etcd.entries[kCatalogKey] = {encode_metadata(CatalogHead{metadata.catalog}), ++etcd.revision};
   for (GroupId group = 0; group < metadata.views.size(); ++group)
     etcd.entries[get_view_key(group)] = {encode_metadata(metadata.views[group]), ++etcd.revision};
   std::ranges::for_each(cluster.coordinators, &Node::start);
   return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status adopt_copy(SimulatedCluster& cluster) { return replace_metadata(cluster, /*is_adoption=*/true); }
+
+absl::Status rebuild_metadata(SimulatedCluster& cluster) {
+  return replace_metadata(cluster, /*is_adoption=*/false);
 }
 
 }  // namespace batchstore::simulation

@@ -13,5 +13,7 @@ std::optional<MetadataReply> query_metadata(SimulatedCluster& cluster, ServerId 
 
 // Like `cluster adopt-copy`, but starts no server, and does not wait for the leaders.
 absl::Status adopt_copy(SimulatedCluster& cluster);
+// Likewise for `cluster rebuild-metadata`. Both leave the coordinators stopped if they fail.
+absl::Status rebuild_metadata(SimulatedCluster& cluster);
 
 }  // namespace batchstore::simulation

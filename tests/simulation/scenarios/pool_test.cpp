@@ -1,7 +1,11 @@
 // Clusters with a coded pool of two groups and a replicated pool.
+#include <gmock/gmock.h>
+
 #include <set>
 
+#include "metadata/metadata_format.h"
 #include "simulation/scenarios/catalog_scenario.h"
+#include "simulation/scenarios/cold_copy.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -169,6 +173,72 @@ TEST_F(NameOfAnotherPool, IsNotTakenByAnImportOrSnapshotAfterAnUnfinishedReplace
             ErrorCode::kOutcomeUnknown);
   ASSERT_TRUE(run_command(DropTable{cluster_->get_catalog().tables.back()}).ok());
   EXPECT_EQ(create_in_pool("model", 0, /*is_imported=*/true).get_status().code, ErrorCode::kOutcomeUnknown);
+}
+
+// The replicated pool has acknowledged changes that the coded one has missed, and is down when etcd goes back
+// to before them. So the coded pool continues the earlier catalog.
+class RollbackWhileAPoolIsDown : public Pools {
+ protected:
+  void SetUp() override {
+    start_pools();
+    const TableSpec renamed = *create_in_pool("renamed.old", 1);
+    run_for(1s);
+    const auto old_entry = cluster_->world.metadata.entries.at(kCatalogKey);
+    for (const GroupId group : {0, 1}) disconnect_from_etcd(group);
+    ASSERT_TRUE(run_command(RenameTables{{{renamed, "renamed"}}}).ok());
+    table_ = &cluster_->add_table(*create_in_pool("acknowledged", 1));
+    write_row(WriteKind::kPut, kRow);
+    cut_pool_power(1);
+    cluster_->world.metadata.entries[kCatalogKey] = old_entry;
+    cluster_->world.links.heal_partitions();
+  }
+
+  void make_many_changes() {
+    for (size_t count = 0; count <= kMaxRecentChangeCount + 2; count += 2)
+      ASSERT_TRUE(run_command(DropTable{*create_in_pool("other", 0)}).ok());
+  }
+
+  void start_all_nodes() {
+    std::ranges::for_each(cluster_->servers, &Node::start);
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+    run_for(3s);
+  }
+
+  void rebuild_and_check_tables(const std::vector<std::string>& expected_names) {
+    ASSERT_EQ(rebuild_metadata(*cluster_), absl::OkStatus());
+    std::vector<std::string> names;
+    for (const TableSpec& table : cluster_->get_catalog().tables) names.push_back(table.name);
+    ASSERT_EQ(names, expected_names);
+    ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+    read_row(kRow);
+  }
+};
+
+TEST_F(RollbackWhileAPoolIsDown, ARebuildDropsNeitherOfTwoTablesWithOneId) {
+  const TableSpec later = *create_in_pool("later", 0);
+  ASSERT_EQ(later.id, table_->spec.id);
+  ASSERT_TRUE(create_in_pool("kept", 0).ok());
+  start_all_nodes();
+  ASSERT_THAT(rebuild_metadata(*cluster_).ToString(),
+              testing::HasSubstr(R"(table "later" of pool 'default' and table "acknowledged" of pool)"));
+  start_all_nodes();
+  ASSERT_EQ(run_command(DropTable{later}).get_status().message, "");
+  rebuild_and_check_tables({"rows", "renamed", "acknowledged", "kept"});
+}
+
+TEST_F(RollbackWhileAPoolIsDown, ThePoolKeepsItsTablesAfterManyChangesOfTheOther) {
+  make_many_changes();
+  start_all_nodes();
+  rebuild_and_check_tables({"rows", "renamed", "acknowledged"});
+}
+
+TEST_F(RollbackWhileAPoolIsDown, ThePoolKeepsItsTablesIfTheOtherAlsoReplacesOne) {
+  make_many_changes();
+  const RenameTables replacement{{{*create_in_pool("successor", 0), "renamed.old"}}, true};
+  ASSERT_EQ(run_command(replacement).get_status().code, ErrorCode::kOutcomeUnknown);
+  start_all_nodes();
+  EXPECT_FALSE(create_in_pool("refused", 1).ok());
+  rebuild_and_check_tables({"rows", "renamed", "acknowledged", "renamed.old"});
 }
 
 TEST_F(Pools, LeadersLendRoundsOnlyWithinTheirPool) {
