@@ -95,7 +95,7 @@ TEST(GoldenEncoding, ViewAndCatalogMessages) {
                             .catalog_generation = 2},
                   "080510021a22080910071803214d000000000000002a0e080410011805200628828080805032010820082802");
   expect_encoding(CatalogRequest{.request_id = 5, .command = DropTable{make_sample_table()}},
-                  "0805121c08051218140000000a1208031163000000000000001a056974656d73");
+                  "08051225080512211d0000000a1b08031163000000000000001a056974656d73596300000000000000");
   expect_encoding(
       CatalogReply{
           .request_id = 5, .code = ReplyCode::kBusy, .cause = "full", .catalog = make_sample_catalog()},
