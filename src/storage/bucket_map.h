@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
+
 #include "common/copy_on_write.h"
 #include "storage/bucket_summary.h"
 
@@ -16,8 +18,8 @@ class BucketMap {
   const BucketSummary* find_summary(uint64_t bucket) const;
   // Inserts the summary of an empty dense bucket if `bucket` has none.
   BucketSummary& edit_summary(uint64_t bucket);
-  // `summary` is from edit_summary. Gives it an empty slot map if it has none.
-  SlotMap& edit_slot_map(BucketSummary& summary);
+  // `summary` is from edit_summary. Calls SlotMap::edit_slot.
+  MappedSlot& edit_mapped_slot(BucketSummary& summary, size_t index);
   // Visits the buckets from `first_bucket` on in increasing order, while `visit` returns true.
   void visit_summaries(uint64_t first_bucket,
                        absl::FunctionRef<bool(uint64_t, const BucketSummary&)> visit) const;
@@ -25,11 +27,14 @@ class BucketMap {
   uint64_t get_cloned_bytes() const { return cloned_bytes_; }
 
  private:
+  // With hashed ids nearly every first write inserts a bucket, which moves half of a leaf's summaries.
+  static constexpr size_t kMaxLeafBuckets = 64;
+
   struct Leaf {
     size_t find_lower_bound(uint64_t bucket) const;
 
-    std::vector<uint64_t> buckets;  // Sorted.
     std::vector<BucketSummary> summaries;
+    std::array<uint64_t, kMaxLeafBuckets> buckets{};  // Of the summaries. Sorted.
   };
 
   // Makes room for `bucket` in the full `leaf`, by adding a leaf after it.

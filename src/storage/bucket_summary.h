@@ -4,7 +4,6 @@
 // image of either is detected like any other damage.
 #pragma once
 
-#include "common/copy_on_write.h"
 #include "storage/compact_stripe_set.h"
 #include "storage/slot_format.h"
 #include "storage/slot_map.h"
@@ -22,7 +21,6 @@ struct BucketSummary {
   size_t get_entry_bytes() const { return is_packed() ? kPackedEntryBytes : sizeof(uint64_t); }
   // Adds `entry` to the digest and the page checksum, or removes an entry that they contain.
   void toggle_entry(StripeId stripe, const IndexEntry& entry);
-  StripeSet get_mapped_stripes() const { return slot_map ? (*slot_map)->get_stripes() : StripeSet{}; }
 
   CompactStripeSet present;
   // The stripes of a dense bucket that were written only once, by the process that created the table. No
@@ -32,7 +30,7 @@ struct BucketSummary {
   uint64_t page_checksum = 0;  // Covers the page's entries. It is non-linear and depends on their stripes.
   uint64_t page_offset = kDensePageOffset;
   uint16_t page_capacity = 0;  // The number of entries that a packed page has space for.
-  std::optional<CopyOnWrite<SlotMap>> slot_map;
+  SlotMap slot_map;
 };
 
 // Returns the entry at `page_index` of a packed page, and the index of its stripe in the bucket.

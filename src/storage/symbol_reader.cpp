@@ -132,7 +132,7 @@ void SymbolReader::deliver_tags(const TableIndex& table, uint64_t bucket, Bytes 
   tags_.assign(table.get_shape().bucket_stripes, 0);
   table.visit_page(bucket, page, [&](size_t index, const IndexEntry& entry) { tags_[index] = entry.tag; });
   const StripeId first_stripe = bucket * table.get_shape().bucket_stripes;
-  for (const size_t index : table.get_summary(bucket).get_mapped_stripes())
+  for (const size_t index : table.get_summary(bucket).slot_map.get_stripes())
     tags_[index] = table.find_mapped_slot(first_stripe + index).value_or(MappedSlot{}).tag;
   on_tags(tags_);
 }

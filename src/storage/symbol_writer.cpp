@@ -143,7 +143,7 @@ bool SymbolWriter::needs_dense_slot(const TableIndex& table, StripeId stripe) {
 
 bool SymbolWriter::should_map_symbol(const TableIndex& table, StripeId stripe) {
   const BucketSummary& summary = table.get_summary(table.get_bucket(stripe));
-  if (summary.get_mapped_stripes().contains(table.get_index_in_bucket(stripe))) return true;
+  if (summary.slot_map.find_slot(table.get_index_in_bucket(stripe)) != nullptr) return true;
   if (index_.get_slot_map_size().get_memory_bytes() + sizeof(MappedSlot) > slot_map_bytes_ ||
       policies_[table.get_shape().id & ~kExtensionFlag].is_write_once) {
     return false;

@@ -28,13 +28,12 @@ std::vector<StripeId> TableIndex::list_lost_symbols() const {
 bool TableIndex::has_tag(StripeId stripe) const {
   const BucketSummary& summary = get_summary(get_bucket(stripe));
   const size_t index = get_index_in_bucket(stripe);
-  return !summary.get_mapped_stripes().contains(index) && summary.present.contains(index) &&
+  return summary.slot_map.find_slot(index) == nullptr && summary.present.contains(index) &&
          !get_lost_tags(get_bucket(stripe)).contains(index);
 }
 
 const MappedSlot* TableIndex::find_slot_map_entry(StripeId stripe) const {
-  const BucketSummary& summary = get_summary(get_bucket(stripe));
-  return summary.slot_map ? (*summary.slot_map)->find_slot(get_index_in_bucket(stripe)) : nullptr;
+  return get_summary(get_bucket(stripe)).slot_map.find_slot(get_index_in_bucket(stripe));
 }
 
 bool TableIndex::prefetch_mapped_slot(StripeId stripe) const {
@@ -51,9 +50,9 @@ std::optional<MappedSlot> TableIndex::find_mapped_slot(StripeId stripe) const {
 void TableIndex::visit_mapped_symbols(
     absl::FunctionRef<void(StripeId, const MappedSlot&, bool)> visit_symbol) const {
   buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
-    if (!summary.slot_map) return true;
-    auto mapped = (*summary.slot_map)->get_slots().begin();
-    summary.get_mapped_stripes().visit_members([&](size_t index) {
+    if (summary.slot_map.empty()) return true;
+    auto mapped = summary.slot_map.get_slots().begin();
+    summary.slot_map.get_stripes().visit_members([&](size_t index) {
       visit_symbol(bucket * get_shape().bucket_stripes + index, *mapped++, summary.is_packed());
     });
     return true;
@@ -75,7 +74,7 @@ std::optional<StripeId> TableIndex::find_next_symbol(StripeId stripe) const {
 absl::btree_set<InstanceKey> TableIndex::list_segments() const {
   absl::btree_set<InstanceKey> segments;
   buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
-    if (!summary.is_packed() && summary.present.expand_set() != summary.get_mapped_stripes())
+    if (!summary.is_packed() && summary.present.expand_set() != summary.slot_map.get_stripes())
       segments.insert(locate_dense_page(definition_, bucket).segment);
     return true;
   });
@@ -203,14 +202,14 @@ bool TableIndex::apply_entry(const MapSymbolEntry& entry) {
   }
   const size_t index = get_index_in_bucket(entry.stripe);
   BucketSummary& summary = buckets_.edit_summary(bucket);
-  if (!summary.get_mapped_stripes().contains(index)) {
+  if (summary.slot_map.find_slot(index) == nullptr) {
     if (entry.is_packed && summary.present.empty() && !summary.is_packed()) summary.page_offset = 0;
     clear_page_entry(summary, entry.stripe, {entry.old_tag});
     summary.originals.set_membership(index, false);
     ++slot_map_size_.symbol_count;
-    if (!summary.slot_map) ++slot_map_size_.bucket_count;
+    if (summary.slot_map.empty()) ++slot_map_size_.bucket_count;
   }
-  MappedSlot& mapped = buckets_.edit_slot_map(summary).edit_slot(index);
+  MappedSlot& mapped = buckets_.edit_mapped_slot(summary, index);
   summary.digest ^= mapped.tag ^ entry.mapped.tag;
   mapped = entry.mapped;
   return true;
@@ -223,10 +222,8 @@ bool TableIndex::apply_entry(const LoseTagsEntry& entry) {
   summary.page_checksum = 0;
   // A packed bucket gets a new page, because buffered runs may still write to the old one.
   summary.page_capacity = 0;
-  if (summary.slot_map) {
-    for (const MappedSlot& mapped : (*summary.slot_map)->get_slots()) summary.digest ^= mapped.tag;
-  }
-  const StripeSet lost_tags = summary.present.expand_set() - summary.get_mapped_stripes();
+  for (const MappedSlot& mapped : summary.slot_map.get_slots()) summary.digest ^= mapped.tag;
+  const StripeSet lost_tags = summary.present.expand_set() - summary.slot_map.get_stripes();
   if (!lost_tags.empty()) lost_tags_[entry.bucket] = lost_tags;
   return true;
 }
@@ -279,10 +276,10 @@ bool TableIndex::apply_entry(const SlotMapEntry& entry) {
   StripeSet stripes;
   Bytes encoded = std::as_bytes(std::span(entry.stripe_set));
   if (!consume_stripe_set(encoded, stripes) || stripes.empty() || stripes.size() != entry.slots.size() ||
-      get_summary(entry.bucket).slot_map || !(stripes - get_tagged_stripes(entry.bucket)).empty()) {
+      !get_summary(entry.bucket).slot_map.empty() || !(stripes - get_tagged_stripes(entry.bucket)).empty()) {
     return false;
   }
-  buckets_.edit_slot_map(buckets_.edit_summary(entry.bucket)) = {stripes, entry.slots};
+  buckets_.edit_summary(entry.bucket).slot_map = {stripes, entry.slots};
   slot_map_size_.symbol_count += entry.slots.size();
   ++slot_map_size_.bucket_count;
   return true;
@@ -309,20 +306,32 @@ void TableIndex::add_imported_symbols(StripeId first_stripe, std::span<const uin
 void TableIndex::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const {
   emit_entry(get_shape().id < kExtensionFlag ? LogEntry(definition_) : CreateExtensionEntry{definition_});
   emit_entry(PackedSizeEntry{get_shape().id, packed_bytes_});
+  // These keep their memory from one bucket to the next.
+  LogEntry bucket_entry = BucketEntry{};
+  LogEntry map_entry = SlotMapEntry{};
   buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
-    BucketEntry entry{get_shape().id,      bucket,
-                      summary.digest,      summary.page_checksum,
-                      summary.page_offset, summary.page_capacity};
+    auto& entry = std::get<BucketEntry>(bucket_entry);
+    entry = {get_shape().id,
+             bucket,
+             summary.digest,
+             summary.page_checksum,
+             summary.page_offset,
+             summary.page_capacity,
+             std::move(entry.stripe_sets)};
+    entry.stripe_sets.clear();
     for (const StripeSet& stripes :
          {summary.present.expand_set(), summary.originals.expand_set(), get_lost_tags(bucket)}) {
       encode_stripe_set(stripes, entry.stripe_sets);
     }
-    emit_entry(std::move(entry));
-    if (!summary.slot_map) return true;
-    const std::span slots = (*summary.slot_map)->get_slots();
-    SlotMapEntry map_entry{get_shape().id, bucket, {}, {slots.begin(), slots.end()}};
-    encode_stripe_set(summary.get_mapped_stripes(), map_entry.stripe_set);
-    emit_entry(std::move(map_entry));
+    emit_entry(bucket_entry);
+    if (summary.slot_map.empty()) return true;
+    auto& map = std::get<SlotMapEntry>(map_entry);
+    map.table = get_shape().id;
+    map.bucket = bucket;
+    map.stripe_set.clear();
+    encode_stripe_set(summary.slot_map.get_stripes(), map.stripe_set);
+    map.slots.assign(summary.slot_map.get_slots().begin(), summary.slot_map.get_slots().end());
+    emit_entry(map_entry);
     return true;
   });
 }

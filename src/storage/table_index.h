@@ -9,7 +9,7 @@
 
 namespace batchstore::storage {
 
-// Copying takes time for every 128 to 256 buckets. The copy may be read on another thread.
+// Copying takes time for every 32 to 64 buckets. The copy may be read on another thread.
 class TableIndex {
  public:
   explicit TableIndex(const CreateTableEntry& definition) : definition_(definition) {}
@@ -31,7 +31,7 @@ class TableIndex {
   // not lost.
   StripeSet get_tagged_stripes(uint64_t bucket) const {
     const BucketSummary& summary = get_summary(bucket);
-    return summary.present.expand_set() - summary.get_mapped_stripes() - get_lost_tags(bucket);
+    return summary.present.expand_set() - summary.slot_map.get_stripes() - get_lost_tags(bucket);
   }
   std::vector<StripeId> list_lost_symbols() const;
   // Returns whether the stripe is one of get_tagged_stripes.
