@@ -53,6 +53,10 @@ void SimulatedInode::truncate(uint64_t size) {
   if (size < size_ && size % kSectorBytes != 0) write(size, Buffer(kSectorBytes - size % kSectorBytes));
   while (!sectors_.empty() && sectors_.rbegin()->first * kSectorBytes >= size)
     replace_sector(sectors_.rbegin()->first, nullptr);
+  // A failed sync discards writes. It cannot undo a truncation that is repeated and synced later.
+  for (auto& [index, history] : unsynced_sectors_) {
+    if (index * kSectorBytes >= size) history.is_skipped_by_sync = false;
+  }
   size_ = size;
   preallocated_bytes_ = std::min(preallocated_bytes_, size);
 }
