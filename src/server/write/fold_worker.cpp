@@ -84,10 +84,14 @@ void FoldWorker::collect_due_stripes() {
   has_short_retention_ = is_loaded || is_immediate;
 }
 
-void FoldWorker::start_fold_group(std::span<const StripeKey> stripes) {
+void FoldWorker::prefetch_stripes(std::span<const StripeKey> stripes, uint32_t slot) const {
   context_.state.get_ledger().prefetch_rows(stripes.size(), [&](size_t index) {
-    return RowKey{stripes[index].stripe, stripes[index].table, DeltaLedger::kEverySlot};
+    return RowKey{stripes[index].stripe, stripes[index].table, slot};
   });
+}
+
+void FoldWorker::start_fold_group(std::span<const StripeKey> stripes) {
+  prefetch_stripes(stripes, DeltaLedger::kEverySlot);
   absl::InlinedVector<std::pair<const TableEntry*, StripeKey>, kMaxActiveRewrites> prepared;
   for (const StripeKey stripe : std::views::reverse(stripes)) {
     const TableEntry* table =
@@ -172,13 +176,14 @@ FoldWorker::FoldResult FoldWorker::store_symbol(const TableEntry& table, StripeK
     return snapshots_.install_symbol(table, stripe.stripe, symbol_) ? FoldResult::kFinished
                                                                     : FoldResult::kPostponed;
   }
-  if (staged_count_++ == 0) {
+  if (staged_stripes_.empty()) {
     staged_epoch_ = context_.get_epoch();
     batch_timer_->set_deadline(context_.get_time() +
                                context_.get_timing().delta_retention / kBatchesPerRetention);
   }
+  staged_stripes_.push_back(stripe);
   staged_bytes_ += symbol_.size();
-  if (staged_count_ == kMaxStagedCount || staged_bytes_ >= kMaxStagedBytes) write_staged_symbols();
+  if (staged_stripes_.size() == kMaxStagedCount || staged_bytes_ >= kMaxStagedBytes) write_staged_symbols();
   return FoldResult::kStaged;
 }
 
@@ -190,11 +195,18 @@ void FoldWorker::write_batch_if_complete() {
 }
 
 void FoldWorker::write_staged_symbols() {
-  if (std::exchange(staged_count_, 0) == 0) return;
+  if (staged_stripes_.empty()) return;
   staged_bytes_ = 0;
   batch_timer_->cancel();
-  replica_.get_store().write_staged_symbols(
-      [this, epoch = staged_epoch_](const StagedSymbol& staged) { install_staged_symbol(staged, epoch); });
+  replica_.get_store().write_staged_symbols([this, epoch = staged_epoch_,
+                                             stripes = std::exchange(staged_stripes_, {}),
+                                             index = size_t{0}](const StagedSymbol& staged) mutable {
+    if (index % kMaxActiveRewrites == 0)
+      prefetch_stripes(
+          std::span(stripes).subspan(index, std::min(kMaxActiveRewrites, stripes.size() - index)), 0);
+    ++index;
+    install_staged_symbol(staged, epoch);
+  });
 }
 
 // A view may have rolled back the symbol's versions. Otherwise it still consists of the stored symbol and

@@ -33,6 +33,8 @@ class FoldWorker {
   };
 
   void collect_due_stripes();
+  // `slot` is DeltaLedger::kEverySlot if the deltas' bytes will be needed too.
+  void prefetch_stripes(std::span<const StripeKey> stripes, uint32_t slot) const;
   void start_fold_group(std::span<const StripeKey> stripes);
   // Returns false, with no effect, if the fold needs the stored symbol.
   bool fold_without_read(const TableEntry& table, StripeKey stripe, Duration horizon);
@@ -69,7 +71,7 @@ class FoldWorker {
   size_t active_count_ = 0;
   Buffer symbol_;
   // These describe the store's open batch.
-  size_t staged_count_ = 0;
+  std::vector<StripeKey> staged_stripes_;
   size_t staged_bytes_ = 0;
   Epoch staged_epoch_ = 0;
   std::unique_ptr<Timer> batch_timer_;
