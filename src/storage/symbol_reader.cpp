@@ -54,11 +54,10 @@ void SymbolReader::continue_with_page(const TableIndex& table, SymbolRead read, 
   read_slot(table, std::move(read));
 }
 
-auto SymbolReader::make_slot_callback(const BackgroundReads::Range& range, SymbolRead read) {
-  return [this, &table = range.table, location = range.location,
-          read = std::move(read)](std::optional<Bytes> slot) mutable {
+auto SymbolReader::make_slot_callback(const TableIndex& table, SymbolRead read) {
+  return [this, &table, read = std::move(read)](std::optional<Bytes> slot) mutable {
     if (!slot || table.find_mapped_slot(read.stripe) != read.mapped ||
-        !buffer_.find_slot(table.get_definition(), read.stripe, location).empty()) {
+        !buffer_.find_slot(table.get_definition(), read.stripe, read.mapped).empty()) {
       return restart_read(std::move(read));
     }
     deliver_slot(table, read, *slot);
@@ -73,7 +72,7 @@ void SymbolReader::read_slot(const TableIndex& table, SymbolRead read) {
   const FileLocation location = read.mapped
                                     ? locate_mapped_slot(table.get_definition(), read.mapped->slot)
                                     : table.locate_slot(read.stripe, read.entry.value_or(IndexEntry{}));
-  if (const Bytes slot = buffer_.find_slot(table.get_definition(), read.stripe, location); !slot.empty()) {
+  if (const Bytes slot = buffer_.find_slot(table.get_definition(), read.stripe, read.mapped); !slot.empty()) {
     return deliver_slot(table, read, slot);
   }
   const BackgroundReads::Range range{table, table.get_bucket(read.stripe), location,
@@ -82,7 +81,7 @@ void SymbolReader::read_slot(const TableIndex& table, SymbolRead read) {
   std::shared_ptr<File> file = symbol_files_.find_current_file(range.location, range.size);
   if (file != nullptr && page_cache == PageCache::kUse) {
     if (read.uses_router && !router_.choose_page_cache() && files_.supports_direct_reads(*file)) {
-      return reads_.read_directly(range, std::move(file), make_slot_callback(range, std::move(read)));
+      return reads_.read_directly(range, std::move(file), make_slot_callback(table, std::move(read)));
     }
     if (slot_.size() < range.size) slot_.resize(range.size);
     const MutableBytes slot = MutableBytes(slot_).first(range.size);
@@ -90,7 +89,7 @@ void SymbolReader::read_slot(const TableIndex& table, SymbolRead read) {
     if (read.uses_router) router_.record_page_cache_read(range.location, is_hit);
     if (is_hit) return deliver_slot(table, read, slot);
   }
-  reads_.read_on_thread(range, page_cache, make_slot_callback(range, std::move(read)));
+  reads_.read_on_thread(range, page_cache, make_slot_callback(table, std::move(read)));
 }
 
 void SymbolReader::deliver_slot(const TableIndex& table, SymbolRead& read, Bytes slot) {

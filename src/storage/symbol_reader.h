@@ -49,7 +49,7 @@ class SymbolReader {
   void deliver_slot(const TableIndex& table, SymbolRead& read, Bytes slot);
 
   // Returns the callback for a background read of the slot.
-  auto make_slot_callback(const BackgroundReads::Range& range, SymbolRead read);
+  auto make_slot_callback(const TableIndex& table, SymbolRead read);
   void restart_read(SymbolRead read);
   void report_corruption(SymbolRead& read);
   void deliver_tags(const TableIndex& table, uint64_t bucket, Bytes page, TagsCallback& on_tags);

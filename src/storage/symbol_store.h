@@ -211,9 +211,9 @@ class SymbolStore {
   // Copies a future argument of write_symbol to the open batch, and changes nothing that is visible. Returns
   // false, with no effect, if the slot map or the disk lacks space.
   virtual bool stage_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol) = 0;
-  // Writes the open batch to unused slots and syncs it, without delaying the log. Then passes each symbol to
-  // `on_symbol`, never inline, which must not destroy the store. A write_symbol of that symbol during the
-  // call logs no copy of it, unless the batch has failed or has exceeded kStagedWriteTimeout.
+  // Writes the open batch to unused slots and syncs it, without delaying the log. Then passes each symbol, in
+  // order, to `on_symbol`, never inline, which must not destroy the store. A write_symbol of that symbol
+  // during the call logs no copy of it, unless the batch has failed or has exceeded kStagedWriteTimeout.
   virtual void write_staged_symbols(StagedSymbolCallback on_symbol) = 0;
   // Discards a bucket's index page, so that writes do not need it. The symbols of its entries become
   // kCorrupt.

@@ -79,18 +79,17 @@ void WriteBuffer::add_replayed_batch(std::shared_ptr<LoggedBatch> batch) {
 }
 
 Bytes WriteBuffer::find_slot(const CreateTableEntry& table, StripeId stripe,
-                             const FileLocation& location) const {
+                             const std::optional<MappedSlot>& mapped) const {
   const InstanceKey bucket{table.instance, stripe / table.shape.bucket_stripes};
   for (const auto& batch : std::views::reverse(logged_batches_)) {
     if (const LoggedBatch::Slot* slot = batch->find_slot(bucket, stripe))
-      return slot->location == location ? slot->content : Bytes();
+      return !mapped || slot->location == locate_mapped_slot(table, mapped->slot) ? slot->content : Bytes();
   }
   const auto next = imported_runs_.upper_bound({table.instance, stripe});
-  if (next == imported_runs_.begin()) return {};
+  if (mapped || next == imported_runs_.begin()) return {};
   const SlotRun& run = *std::prev(next)->second;
-  const bool has_slot = run.table.instance == table.instance && stripe < run.get_end_stripe() &&
-                        location == locate_dense_slot(table, stripe);
-  return has_slot ? run.get_slot(stripe) : Bytes();
+  return run.table.instance == table.instance && stripe < run.get_end_stripe() ? run.get_slot(stripe)
+                                                                               : Bytes();
 }
 
 bool WriteBuffer::has_moved_page(const InstanceKey& bucket) const {

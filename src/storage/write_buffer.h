@@ -35,8 +35,10 @@ class WriteBuffer {
   // Writes nothing more. The buffered slots stay readable.
   void stop() { is_stopped_ = true; }
 
-  // Returns the newest slot of a stripe, which belongs at `location`, or no bytes if it is in its file.
-  Bytes find_slot(const CreateTableEntry& table, StripeId stripe, const FileLocation& location) const;
+  // Returns the newest slot of a stripe, or no bytes if that slot is in its file. `mapped` is the stripe's
+  // entry in the slot map, which a staged write may have changed since the stripe was buffered.
+  Bytes find_slot(const CreateTableEntry& table, StripeId stripe,
+                  const std::optional<MappedSlot>& mapped) const;
   bool has_moved_page(const InstanceKey& bucket) const;
   // Replaces the parts of a bucket's index page, which is at `location`, that are newer than the file's.
   void overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,

@@ -212,6 +212,37 @@ TEST_F(StagedWriteTest, AFullSlotMapLeavesFurtherSymbolsToIndexPages) {
   EXPECT_EQ(read_symbol(kCreatedShape, 50), kCorruptTag);
 }
 
+TEST_F(StagedWriteTest, AReadThatOverlapsAMoveYieldsTheNewSymbol) {
+  rewrite_table(kCreatedShape, 1);
+  disk.get_behavior() = {.read_job_delay = 100ms, .cache_miss_probability = 1};
+  uint64_t tag = 0;
+  store->read_symbol(kCreatedShape.id, 5,
+                     [&](SymbolState state, Bytes symbol) { tag = decode_symbol(state, symbol); });
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 5, 9000));
+  write_batch();
+  ASSERT_EQ(tag, 0);
+  wait_until_idle();
+  EXPECT_EQ(tag, 9000);
+}
+
+// A symbol that is not mapped moves too, if its packed bucket gets a new index page.
+TEST_F(StagedWriteTest, AReadThatOverlapsTheLossOfItsTagYieldsTheNewSymbol) {
+  options.slot_map_bytes = 0;
+  options.index_cache_bytes = 1 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  write_symbol(kCreatedShape, 5, 1);
+  wait_until_idle();
+  disk.get_behavior() = {.read_job_delay = 100ms, .cache_miss_probability = 1};
+  uint64_t tag = 0;
+  store->read_symbol(kCreatedShape.id, 5,
+                     [&](SymbolState state, Bytes symbol) { tag = decode_symbol(state, symbol); });
+  store->lose_tags(kCreatedShape.id, 0);
+  write_symbol(kCreatedShape, 5, 2);
+  wait_until_idle();
+  EXPECT_EQ(tag, 2);
+}
+
 TEST_F(StagedWriteTest, AMissingFileOfExtraSlotsIsDataLoss) {
   rewrite_table(kCreatedShape, 1);
   reopen_after_power_loss();
