@@ -13,10 +13,10 @@ by a factor of 3 in the p99. **Nothing here was measured at full size.** Simulat
 | wait | without it | decision |
 |---|---|---|
 | The leader's wait for the next round | Half a round less for a lone client. On real processes that was below the noise | Only if this round has had plans already |
-| Polling ticks | 15 to 25% more CPU time, and half the median | Only on a busy host |
+| Polling ticks | 10 to 30% more CPU time, and under half the median while cores are idle | Only on a busy host |
 | The gateway's tick, probe interval, watermark delay and hold | See the next table | Kept |
 | The client's reply deferral | 15.3, 17.6 and 15.8 µs per row against 12.0, 15.3 and 13.3; 49 servers, no budget, 120 workers | Kept |
-| Polling the deferrable queues | 14.2, 16.0 and 14.6 against 12.0, 15.1 and 14.6, and 4 to 40 times the hedges | Kept |
+| Polling the deferrable queues | 14.2, 16.0 and 14.6 against 12.0, 15.1 and 14.6, and 379 to 2,476 hedges against 0 to 58 | Kept |
 
 Cells are p50 / p99, the leader's messages + probes per round, and its core. A load of 15% is 450,000 rows/s.
 
@@ -71,7 +71,7 @@ Alternating runs, with the leader's change but no other:
 | Lookups of 4,096 ids; both clusters at once on the same cores | 3.0, 2.8 | 2.9, 2.9 | | |
 | 105 servers, 100,000 rows/s; with others' commits, and 38 clients, which is near the threshold | 32.5, 30.8, 30.1 | 30.0, 28.4, 24.7 | 99, 59, 26 | 27, 23, 33 |
 
-**Which signal means a busy host.** A thread's own wait for a core is cheap to read, but aligned ticks cause that wait, so they would never end. `/proc/uptime` failed:
+**Which signal means a busy host.** A thread's own wait for a core is cheap to read, but aligned ticks cause that wait, so they would never end. `/proc/uptime` was not enough:
 a cluster on 4 saturated cores of a half-idle machine did not poll. `/proc/stat` has each core, and takes 20 µs. It does not show a cgroup's CPU quota.
 
 **Not built:** fewer datagrams. A row has one plain location, so only copies could put a lookup on fewer servers. At Zipf 1.1, about two thirds of a lookup's distinct rows are among the
@@ -85,7 +85,7 @@ it wakes is less than it needs. Its queue grows until lookups share datagrams, w
 
 | tried | result |
 |---|---|
-| Servers under `SCHED_BATCH` | 1 or 2 context switches per lookup instead of 11 to 15, and the same wait. **Wrong guess:** that each `sendmsg` loses the core. The reads then wait behind the large clients: 4.4 ms for 2.1 |
+| Servers under `SCHED_BATCH` | 1 or 2 context switches per lookup instead of 11 to 15, and the same wait. **Wrong guess:** that each `sendmsg` loses the core. The reads then wait behind the large clients: 4.4 ms for 2.1, on 225 servers |
 | Servers at nice 5 | p50 of 38 ms against 22 |
 | Time slices of 0.3 ms for all nodes | At equal CPU use, a p99 of 14.0 ms against 12.9, and 12% fewer large lookups |
 | Ticks | On 49 servers, 372 µs per small lookup instead of 431, since it wakes nobody. On 225 servers and 4 cores the ticks themselves overload the cores |
