@@ -65,6 +65,8 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   void release_path(const DatagramPath& path);
   // If the connection has a session already, that one still receives until the next count_idle_period.
   void add_session(Endpoint endpoint, const SessionKeys& keys, DatagramPath path);
+  // See SessionStreams::record_round_trip.
+  void record_round_trip(Duration sample) { streams_.record_round_trip(sample); }
   // Tells the peer that the session has ended.
   void send_reset(ConnectionId id);
   // Returns whether a datagram has, as opposed to the stream.

@@ -16,7 +16,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxDatagramsPerTurn = 128;
-constexpr size_t kMaxHandshakesPerTurn = 16;  // One without a ticket takes a key exchange.
+constexpr size_t kMaxHandshakesPerTurn = 64;  // One without a ticket takes a key exchange.
 // Linux doubles it. Heartbeats may queue behind that much in the network card.
 constexpr int kStreamSendBufferBytes = 256 << 10;
 

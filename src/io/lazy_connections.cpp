@@ -9,9 +9,11 @@ namespace batchstore {
 namespace {
 
 // Once UDP is known to pass, a late welcome means loss or load, and a TLS handshake would add to the load.
-constexpr uint32_t kHelloCountBeforeTest = 4;
-constexpr Duration kMaxHelloTimeout = std::chrono::seconds(2);
-constexpr Duration kMaxTestInterval = std::chrono::seconds(4);
+constexpr uint32_t kHelloCountBeforeTest = 3;
+constexpr Duration kMaxHelloTimeout = std::chrono::seconds(4);
+constexpr Duration kMaxTestInterval = std::chrono::seconds(16);
+// A slower node may only have a longer queue of hellos than of TLS handshakes.
+constexpr Duration kMaxConclusiveTestDuration = std::chrono::milliseconds(200);
 constexpr size_t kTestsPerBlockedPath = 8;
 constexpr uint32_t kInitiatorIdlePeriodCount = 2;
 // Assumed until the address is resolved.
@@ -33,6 +35,7 @@ struct LazyConnections::Handshake {
   Duration start_time{};
   std::optional<SessionHello> hello;  // Once the address is resolved. A late welcome still counts.
   uint32_t hello_count = 0;
+  Duration send_time{};  // Of the last hello.
   std::unique_ptr<Timer> timer;
 };
 
@@ -60,6 +63,7 @@ class LazyConnections::Entry final : public NetworkHandler {
   std::unique_ptr<Handshake> handshake;  // Null if none is unanswered.
   uint32_t failed_handshake_count = 0;
   Duration next_handshake_time{};
+  Duration handshake_duration{};  // Of the session.
 
  private:
   LazyConnections& owner_;
@@ -128,8 +132,16 @@ std::byte* LazyConnections::append_session_frame(ConnectionId id, size_t size) {
 
 ConnectionId LazyConnections::find_stream(ConnectionId id) const {
   const Entry* entry = find_entry(id);
-  if (entry == nullptr) return 0;
-  return entry->stream != 0 ? entry->stream : entry->test_stream;
+  return entry == nullptr ? 0 : entry->stream;
+}
+
+Duration LazyConnections::get_handshake_duration(ConnectionId id) const {
+  const Entry* entry = find_entry(id);
+  if (entry == nullptr) return {};
+  // Hellos are repeated, so a new connection would only lose this one's place in the node's queue.
+  if (entry->handshake && entry->handshake->holds_datagrams)
+    return context_.loop.get_time() - entry->handshake->start_time;
+  return std::max(entry->handshake_duration, network_.get_handshake_duration(entry->stream));
 }
 
 size_t LazyConnections::get_datagram_capacity(ConnectionId id) {
@@ -159,6 +171,7 @@ bool LazyConnections::try_send_datagram(ConnectionId id, std::span<const SplitFr
 void LazyConnections::start_handshake(Entry& entry, bool holds_datagrams) {
   entry.next_handshake_time = Duration::max();
   entry.handshake = std::make_unique<Handshake>();
+  entry.handshake->start_time = context_.loop.get_time();
   entry.handshake->holds_datagrams = holds_datagrams && (has_received_welcome_ || !has_found_blocked_path_);
   const absl::StatusOr<HostAndPort> parsed = parse_address(entry.address);
   if (!parsed.ok()) return fall_back_to_stream(entry);
@@ -185,7 +198,6 @@ void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
                                        allows_cleartext(options.encryption, address)},
                           is_loopback(address) ? 0 : get_probe_bytes(entry.path.packet_bytes));
   handshake.timer = context_.loop.create_timer([this, &entry] { handle_hello_timeout(entry); });
-  handshake.start_time = context_.loop.get_time();
   send_hello(entry);
 }
 
@@ -199,13 +211,22 @@ void LazyConnections::send_hello(Entry& entry) {
   if (!entry.path.socket->try_send_packet(entry.path.peer, handshake.hello->get_packet())) {
     return fall_back_to_stream(entry);
   }
+  handshake.send_time = context_.loop.get_time();
+  ++handshake.hello_count;
+  handshake.timer->set_deadline(get_repetition_time(handshake));
+}
+
+// Each repetition costs the node a whole handshake, so the timeout quadruples.
+Duration LazyConnections::get_repetition_time(const Handshake& handshake) const {
   const Duration timeout = get_hello_timeout();
-  const Backoff backoff{2 * timeout, 2 * std::max(timeout, kMaxHelloTimeout)};
-  handshake.timer->set_deadline(context_.loop.get_time() +
-                                backoff.draw_delay(context_.loop, handshake.hello_count++));
+  return handshake.send_time + std::min(timeout * (1 << std::min(2 * (handshake.hello_count - 1), 12U)),
+                                        std::max(timeout, kMaxHelloTimeout));
 }
 
 void LazyConnections::handle_hello_timeout(Entry& entry) {
+  // Another node's welcome may have raised the timeout.
+  if (const Duration time = get_repetition_time(*entry.handshake); time > context_.loop.get_time())
+    return entry.handshake->timer->set_deadline(time);
   if (!has_received_welcome_ || entry.handshake->hello_count >= kHelloCountBeforeTest) {
     // A stream that exists costs no further handshake.
     if (!entry.handshake->holds_datagrams || entry.stream != 0) return fall_back_to_stream(entry);
@@ -233,7 +254,10 @@ void LazyConnections::test_next_path() {
   next_test_time_ =
       now + Backoff{2 * get_hello_timeout(), kMaxTestInterval}.draw_delay(context_.loop, test_count_++);
   test_timer_->set_deadline(next_test_time_);
-  start_path_tests(1);
+  // A host that has accepted the connection is up, so its node is slow.
+  const Entry* last = find_entry(last_tested_id_);
+  if (last == nullptr || network_.get_handshake_duration(last->test_stream) == Duration{})
+    start_path_tests(1);
 }
 
 void LazyConnections::start_path_tests(size_t max_count) {
@@ -241,6 +265,7 @@ void LazyConnections::start_path_tests(size_t max_count) {
     BATCHSTORE_PROBE("session.tested_path");
     Entry& entry = *find_entry(suspected_ids_.front());
     suspected_ids_.pop_front();
+    last_tested_id_ = entry.id;
     entry.test_stream = open_test_stream_(entry.address, entry, [this, &entry] { finish_path_test(entry); });
   }
 }
@@ -248,13 +273,18 @@ void LazyConnections::start_path_tests(size_t max_count) {
 void LazyConnections::finish_path_test(Entry& entry) {
   if (!entry.is_suspected) return;
   has_found_blocked_path_ = true;
-  test_count_ = 0;
+  const bool is_conclusive = context_.shared.last_handshake_duration.load() <= kMaxConclusiveTestDuration;
   // Until some node has answered a hello, the whole network is taken to block UDP.
-  if (!has_received_welcome_) {
+  if (is_conclusive && !has_received_welcome_) {
     for (const auto& [id, other] : entries_) fall_back_to_stream(*other);
     return;
   }
-  start_path_tests(kTestsPerBlockedPath);
+  if (is_conclusive) {
+    test_count_ = 0;
+    start_path_tests(kTestsPerBlockedPath);
+  } else if (!has_received_welcome_) {
+    start_path_tests(1);
+  }
   if (!channels_.has_channel(entry.id)) return fall_back_to_stream(entry);
   // Frames of the session stream are lost.
   blocked_addresses_.insert(entry.address);
@@ -265,6 +295,7 @@ void LazyConnections::finish_path_test(Entry& entry) {
 // The stream also finds out whether the peer is down, or why it refuses this process.
 void LazyConnections::fall_back_to_stream(Entry& entry) {
   if (entry.next_handshake_time != Duration::max()) return;
+  BATCHSTORE_PROBE("session.fell_back");
   Handshake& handshake = *entry.handshake;
   handshake.timer.reset();
   handshake.holds_datagrams = false;
@@ -299,8 +330,9 @@ void LazyConnections::on_handshake_packet(DatagramSocket& /*socket*/, const IpAd
 void LazyConnections::finish_handshake(Entry& entry, const SessionKeys& keys) {
   const std::unique_ptr<Handshake> handshake = std::move(entry.handshake);
   has_received_welcome_ = true;
-  if (handshake->hello_count == 1)
-    context_.shared.last_handshake_duration = context_.loop.get_time() - handshake->start_time;
+  entry.handshake_duration = context_.loop.get_time() - handshake->start_time;
+  context_.shared.last_handshake_duration = entry.handshake_duration;
+  channels_.record_round_trip(entry.handshake_duration);
   clear_suspicion(entry);
   const bool is_renewal = std::exchange(entry.credential_id, keys.credential_id) != 0;
   entry.failed_handshake_count = 0;

@@ -29,6 +29,8 @@ class LazyConnections final : private DatagramChannels::SessionHandler {
   ConnectionId open_stream(ConnectionId id);
   ConnectionId find_stream(ConnectionId id) const;
 
+  // As Network::get_handshake_duration.
+  Duration get_handshake_duration(ConnectionId id) const;
   // As Network::append_session_frame, but returns null if the frame is to be discarded.
   std::byte* append_session_frame(ConnectionId id, size_t size);
 
@@ -53,6 +55,7 @@ class LazyConnections final : private DatagramChannels::SessionHandler {
   void send_hello(Entry& entry);
   void handle_hello_timeout(Entry& entry);
   Duration get_hello_timeout() const;
+  Duration get_repetition_time(const Handshake& handshake) const;
   void suspect_path(Entry& entry);
   void clear_suspicion(Entry& entry);
   void test_next_path();
@@ -77,6 +80,7 @@ class LazyConnections final : private DatagramChannels::SessionHandler {
   bool has_found_blocked_path_ = false;
   TestStreamOpener open_test_stream_;
   std::deque<ConnectionId> suspected_ids_;  // They await the test of their paths.
+  ConnectionId last_tested_id_ = 0;
   Duration next_test_time_{};
   uint32_t test_count_ = 0;  // Recent tests since the last that found a blocked path.
   absl::flat_hash_set<std::string> blocked_addresses_;  // Their next connections start with the stream.

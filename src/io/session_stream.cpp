@@ -85,7 +85,8 @@ void SessionStreams::enforce_memory_limit() {
 SessionStream::SessionStream(SessionStreams& shared, SessionStreamParameters parameters)
     : shared_(shared),
       parameters_(std::move(parameters)),
-      protocol_(parameters_.path.packet_bytes - DatagramHeader::kEncodedBytes - get_tag_bytes()),
+      protocol_(parameters_.path.packet_bytes - DatagramHeader::kEncodedBytes - get_tag_bytes(),
+                shared.round_trip_),
       timer_(shared.loop_.create_timer([this] { handle_timeout(); })) {}
 
 std::byte* SessionStream::append_frame(size_t size, FrameHeader flags) {
@@ -194,13 +195,12 @@ void SessionStream::schedule_send() {
 
 void SessionStream::set_timer() {
   // A stall is reported from the timer, since this may run inside a call to Network.
-  const Duration stall_duration = protocol_.sender.get_stall_duration();
-  if (stall_duration >= shared_.options_.dead_peer_timeout) {
+  if (protocol_.sender.get_stall_duration() >= shared_.options_.dead_peer_timeout) {
     return fail_stream(absl::UnavailableError(
         fmt::format("no acknowledgement within {} ms",
                     shared_.options_.dead_peer_timeout / std::chrono::milliseconds(1))));
   }
-  if (!is_stalled_ && stall_duration >= shared_.options_.stall_timeout) return timer_->set_deadline({});
+  if (!is_stalled_ && is_stalled()) return timer_->set_deadline({});
   const Duration deadline = protocol_.get_deadline();
   if (deadline == Duration::max()) return timer_->cancel();
   timer_->set_deadline((deadline / kTimerGranularity + 1) * kTimerGranularity);
@@ -212,9 +212,14 @@ void SessionStream::handle_timeout() {
   update_stall();
 }
 
+// The first probe must have had its timeout too.
+bool SessionStream::is_stalled() const {
+  return protocol_.sender.get_probe_count() > 1 &&
+         protocol_.sender.get_stall_duration() >= shared_.options_.stall_timeout;
+}
+
 void SessionStream::update_stall() {
-  const bool is_stalled = protocol_.sender.get_stall_duration() >= shared_.options_.stall_timeout;
-  if (std::exchange(is_stalled_, is_stalled) != is_stalled) parameters_.on_stall_change(is_stalled);
+  if (std::exchange(is_stalled_, is_stalled()) != is_stalled()) parameters_.on_stall_change(is_stalled_);
 }
 
 void SessionStream::update_memory_bytes() {

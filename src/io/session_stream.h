@@ -44,6 +44,8 @@ class SessionStreams {
   ~SessionStreams();
 
   SessionStreamPointer create_stream(SessionStreamParameters parameters);
+  // The streams that have not measured their own round trip use these samples.
+  void record_round_trip(Duration sample) { round_trip_.add_sample(sample); }
 
  private:
   friend SessionStream;
@@ -63,6 +65,7 @@ class SessionStreams {
   EventLoop& loop_;
   const TcpOptions& options_;
   ChunkPool pool_;
+  RoundTripEstimator round_trip_;
   PacketBatch batch_;
   absl::flat_hash_set<SessionStream*> accepted_streams_;
   size_t accepted_bytes_ = 0;
@@ -101,6 +104,7 @@ class SessionStream {
   void schedule_send();
   void set_timer();
   void handle_timeout();
+  bool is_stalled() const;
   void update_stall();
   void update_memory_bytes();
   void fail_stream(const absl::Status& cause);

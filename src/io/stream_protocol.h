@@ -14,7 +14,9 @@ class StreamProtocol {
     bool is_urgent = true;  // False for an acknowledgement that no sender waits for.
   };
 
-  explicit StreamProtocol(size_t max_packet_bytes) : sender(max_packet_bytes - StreamHeader::kEncodedBytes) {}
+  // See StreamSender for `shared_round_trip`.
+  StreamProtocol(size_t max_packet_bytes, RoundTripEstimator& shared_round_trip)
+      : sender(max_packet_bytes - StreamHeader::kEncodedBytes, shared_round_trip) {}
 
   // Writes the next packet that is due to `output`, which has max_packet_bytes.
   Packet write_packet(Duration now, uint32_t window_bytes, std::byte* output);

@@ -10,16 +10,17 @@ constexpr size_t kMinWindowPackets = 2;
 // A packet is lost once one that was sent this many later has arrived.
 constexpr uint64_t kReorderingThreshold = 3;
 constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(4);
-constexpr Duration kMaxProbeTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxProbeTimeout = std::chrono::seconds(3);
 // An acknowledgement that was not requested also waits for a node's polling period and its batched queue.
 constexpr Duration kMaxAcknowledgementDelay = kAcknowledgementDelay + 2 * kMaxBatchDeferral;
 constexpr Duration kLossMemory = std::chrono::seconds(10);
 
 }  // namespace
 
-StreamSender::StreamSender(size_t max_data_bytes)
+StreamSender::StreamSender(size_t max_data_bytes, RoundTripEstimator& shared_round_trip)
     : max_data_bytes_(max_data_bytes),
-      congestion_window_bytes_(kInitialWindowPackets * get_window_cost(max_data_bytes)) {}
+      congestion_window_bytes_(kInitialWindowPackets * get_window_cost(max_data_bytes)),
+      shared_round_trip_(shared_round_trip) {}
 
 StreamSender::Packet* StreamSender::choose_packet() {
   while (first_lost_index_ < packets_.size() && packets_[first_lost_index_].state != State::kLost)
@@ -65,10 +66,12 @@ size_t StreamSender::write_data(Duration now, StreamHeader& header, std::byte* o
 
 Duration StreamSender::get_probe_time() const {
   if (packets_.empty()) return kNever;
-  const bool may_be_delayed = !has_requested_acknowledgement_ || !round_trip_.has_sample();
-  const Duration timeout =
-      round_trip_.get_upper_bound() + (may_be_delayed ? kMaxAcknowledgementDelay : kMinProbeTimeout);
-  return wait_start_time_ + std::min(timeout * (1 << std::min(probe_count_, 10U)), kMaxProbeTimeout);
+  const Duration round_trip = (round_trip_.has_sample() ? round_trip_ : shared_round_trip_).get_upper_bound();
+  const bool may_be_delayed = !has_requested_acknowledgement_ || round_trip == Duration{};
+  const Duration timeout = round_trip + (may_be_delayed ? kMaxAcknowledgementDelay : kMinProbeTimeout);
+  // The factors are 1, 2, 8, 32 and so on.
+  const int factor = probe_count_ == 0 ? 1 : 1 << std::min(2 * probe_count_ - 1, 11U);
+  return wait_start_time_ + std::min(timeout * factor, kMaxProbeTimeout);
 }
 
 void StreamSender::write_probe(Duration now, StreamHeader& header) {
@@ -120,6 +123,7 @@ void StreamSender::acknowledge_packet(Duration now, Packet& packet, uint64_t ech
   if (state == State::kLost) return;
   const size_t cost = get_window_cost(packet.size);
   in_flight_bytes_ -= cost;
+  if (!round_trip_.has_sample()) shared_round_trip_.add_sample(now - packet.send_time);
   if (packet.counter == echoed_counter && packet.requests_acknowledgement)
     round_trip_.add_sample(now - packet.send_time);
   if (!is_congestion_limited_ || packet.counter <= recovery_counter_) return;

@@ -16,8 +16,10 @@ class StreamSender {
  public:
   static constexpr Duration kNever = Duration::max();
 
-  // A packet holds up to `max_data_bytes`.
-  explicit StreamSender(size_t max_data_bytes);
+  // A packet holds up to `max_data_bytes`. `shared_round_trip` must outlive the sender, which uses and
+  // updates it until it has measured its own. Under load, that keeps thousands of new streams from probing
+  // early.
+  StreamSender(size_t max_data_bytes, RoundTripEstimator& shared_round_trip);
 
   // Queues `size` bytes and returns their memory.
   std::byte* append_bytes(ChunkPool& pool, size_t size) { return output_.append_bytes(pool, size); }
@@ -39,6 +41,7 @@ class StreamSender {
   void record_loss(Duration now);
 
   Duration get_probe_time() const;
+  uint32_t get_probe_count() const { return probe_count_; }
   // Returns the sum of the probe timeouts since data was last acknowledged. Unlike the elapsed time, it
   // excludes the pauses of this process.
   Duration get_stall_duration() const { return stall_duration_; }
@@ -80,6 +83,7 @@ class StreamSender {
   Duration loss_expiry_time_{};
 
   RoundTripEstimator round_trip_;
+  RoundTripEstimator& shared_round_trip_;
   Duration wait_start_time_{};  // Of the last probe or progress, or the first packet in flight.
   bool has_requested_acknowledgement_ = false;
   uint64_t probe_counter_ = 0;  // Of the last probe.

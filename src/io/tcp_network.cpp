@@ -99,7 +99,7 @@ class TcpNetwork final : public Network {
   }
 
   Duration get_handshake_duration(ConnectionId id) override {
-    if ((id & kLazyFlag) != 0) id = lazy_connections_.find_stream(id);
+    if ((id & kLazyFlag) != 0) return lazy_connections_.get_handshake_duration(id);
     const Connection* connection = connections_.find_connection(id);
     return connection == nullptr ? Duration{} : connection->get_handshake_duration();
   }

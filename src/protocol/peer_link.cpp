@@ -60,8 +60,12 @@ void PeerLink::report_silence() {
   silence_timer_->set_deadline(deadline);
 }
 
+Duration PeerLink::get_startup_delay() const {
+  return has_received_frame_ ? Duration{} : context_.network.get_handshake_duration(connection_);
+}
+
 void PeerLink::check_silence(Duration deadline) {
-  if (!has_received_frame_) deadline += 2 * context_.network.get_handshake_duration(connection_);
+  deadline += 2 * get_startup_delay();
   if (context_.runtime.get_time() < deadline) return silence_timer_->set_deadline(deadline);
   BATCHSTORE_PROBE("client.closed_silent_connection");
   fail_connection(absl::DeadlineExceededError("no reply"));

@@ -88,6 +88,9 @@ class PeerLink final : private NetworkHandler {
   // loaded, and another handshake would only add to that, so its first frame may take as much longer.
   void report_silence();
 
+  // Returns the duration of the handshake so far, or 0 once a frame has arrived.
+  Duration get_startup_delay() const;
+
   // Is 0 while the link is closed.
   ConnectionId get_connection() const { return connection_; }
   uint32_t get_index() const { return index_; }

@@ -3,12 +3,18 @@
 #include <fmt/core.h>
 
 namespace batchstore::client {
+namespace {
+
+constexpr int kAgePerPeriod = 4;
+
+}  // namespace
 
 LatenessProbe::LatenessProbe(Runtime& runtime)
     : runtime_(runtime), timer_(runtime.create_timer([this] { restart_period(); })) {}
 
 void LatenessProbe::add_user() {
-  if (user_count_++ == 0) restart_period();
+  last_addition_time_ = runtime_.get_time();
+  if (user_count_++ == 0 || deadline_ > last_addition_time_ + kPeriod) restart_period();
 }
 
 void LatenessProbe::remove_user() {
@@ -18,7 +24,8 @@ void LatenessProbe::remove_user() {
 void LatenessProbe::restart_period() {
   const Duration now = runtime_.get_time();
   late_time_ = get_late_time(now);
-  deadline_ = user_count_ == 0 ? Duration::max() : now + kPeriod;
+  deadline_ = user_count_ == 0 ? Duration::max()
+                               : now + std::max(kPeriod, (now - last_addition_time_) / kAgePerPeriod);
   user_count_ == 0 ? timer_->cancel() : timer_->set_deadline(deadline_);
 }
 

@@ -11,6 +11,8 @@ namespace batchstore::client {
 class LatenessProbe {
  public:
   // Up to this much of each stall goes unnoticed. A shorter period would cost an idle client more wake-ups.
+  // The period grows to a quarter of the newest user's age, since a thousand waiting clients would otherwise
+  // take two cores from the nodes that they wait for.
   static constexpr Duration kPeriod = std::chrono::milliseconds(5);
 
   explicit LatenessProbe(Runtime& runtime);
@@ -26,6 +28,7 @@ class LatenessProbe {
   Runtime& runtime_;
   std::unique_ptr<Timer> timer_;
   size_t user_count_ = 0;
+  Duration last_addition_time_{};
   Duration deadline_ = Duration::max();
   Duration late_time_{};  // Before deadline_.
 };

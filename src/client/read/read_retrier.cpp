@@ -38,6 +38,13 @@ Duration get_loss_timeout(const ReadBatch& batch) {
 // The hedge delay may fall while a batch waits.
 Duration limit_check_delay(Duration delay) { return std::min(delay, kRetryBackoff.max_delay); }
 
+// The checks, hedges and retries of a waiting client must become rarer. At any fixed rate, enough clients
+// take all the CPU time of the servers that they wait for.
+Duration get_min_check_delay(const ReadBatch& batch, Duration now) {
+  const bool is_retry = batch.get_retry_state().unanswered_count != 0;
+  return (now - (is_retry ? batch.get_options().start_time : batch.plan.last_round_time)) / 4;
+}
+
 }  // namespace
 
 Duration ReadRetrier::draw_retry_time(const ReadBatch& batch, const RetryState& retry,
@@ -106,8 +113,10 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
 void ReadRetrier::watch_reads(ReadBatch& batch) {
   batch.plan.loss_timeout = compute_loss_timeout(batch);
   // The lookup awaits the last round anyway, so an earlier hedge would gain nothing.
-  batch.set_timer(std::max(batch.plan.arrival_time + limit_check_delay(get_hedge_delay(batch)),
-                           batch.plan.last_round_time));
+  const Duration now = batch.plan.arrival_time;
+  batch.set_timer(
+      std::max(now + std::max(limit_check_delay(get_hedge_delay(batch)), get_min_check_delay(batch, now)),
+               batch.plan.last_round_time));
 }
 
 void ReadRetrier::check_late_reads(ReadBatch& batch) {
@@ -123,12 +132,13 @@ void ReadRetrier::check_late_reads(ReadBatch& batch) {
     return batch.set_timer(std::max(now, first_round_time) +
                            limit_check_delay(delay - std::max(latency, Duration{})));
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
-  if (now - batch.get_timer_deadline() < std::max(delay, latency / 4)) {
+  if (now - batch.get_timer_deadline() < std::max(delay, latency / 4) && !is_starting(batch, latency)) {
     retry_lost_datagrams(batch, now);
     if (latency >= get_loss_timeout(batch) || !is_general_delay(batch, now - delay))
       hedge_late_reads(batch, now);
   }
-  batch.set_timer(now + limit_check_delay(std::max(delay, std::min(latency, kTargetQueueDelay)) / 2));
+  batch.set_timer(now + std::max(limit_check_delay(std::max(delay, std::min(latency, kTargetQueueDelay)) / 2),
+                                 get_min_check_delay(batch, now)));
 }
 
 // By now the server has dropped such a read if it was only queued, so the retry adds no work.
@@ -154,6 +164,18 @@ bool ReadRetrier::is_general_delay(ReadBatch& batch, Duration due_time) const {
   if (late_servers.size() <= std::max({fault_limit, due_servers.size() / 2, size_t{1}})) return false;
   BATCHSTORE_PROBE("client.withheld_hedges");
   return true;
+}
+
+// Slow handshakes with most servers are a sign of load, and the reads are not lost while they wait for them.
+bool ReadRetrier::is_starting(ReadBatch& batch, Duration latency) const {
+  absl::btree_set<ServerId> late_servers;
+  for (const SymbolRead& read : batch.get_reads()) {
+    if (batch.is_outstanding(read)) late_servers.insert(read.source.server);
+  }
+  const size_t starting_count = std::ranges::count_if(
+      late_servers, [&](ServerId server) { return sender_.get_startup_delay(server) > latency; });
+  return starting_count >
+         std::max({size_t{layout_.get_parameters().fault_limit}, late_servers.size() / 2, size_t{1}});
 }
 
 void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {

@@ -38,6 +38,7 @@ class ReadRetrier {
   void retry_lost_datagrams(ReadBatch& batch, Duration now);
   // Returns whether so many servers are late that overload or a pause is likelier than their failure.
   bool is_general_delay(ReadBatch& batch, Duration due_time) const;
+  bool is_starting(ReadBatch& batch, Duration latency) const;
   void hedge_late_reads(ReadBatch& batch, Duration now);
   void hedge_attempt(ReadBatch& batch, uint32_t attempt_index, const PositionSet& avoided, Duration now);
   std::optional<PositionSet> choose_recovery_set(const PlanItem& item, const PositionSet& avoided);

@@ -35,6 +35,10 @@ class ReadSender {
   void record_reply(ServerId server) {
     if (server < paths_.size()) paths_[server].late_time = Duration::max();
   }
+  // See PeerLink::get_startup_delay.
+  Duration get_startup_delay(ServerId server) const {
+    return servers_.get_server_link(server).get_startup_delay();
+  }
   // A server that is late twice in a row may not be getting datagrams, so it is sent none for a while.
   void report_late_read(const ReadBatch& batch, const SymbolRead& read, Duration now);
 

@@ -7,7 +7,7 @@ namespace {
 
 // As in src/io/lazy_connections.cpp.
 constexpr Duration kHelloTimeout = std::chrono::milliseconds(50);
-constexpr uint32_t kMaxHelloCount = 4;
+constexpr uint32_t kMaxHelloCount = 3;
 
 }  // namespace
 
@@ -18,6 +18,7 @@ LazyConnection::LazyConnection(SimulatedNetwork& network, const std::string& add
       session_(Connection::create_session(network, address, *this,
                                           [this](bool is_accepted) { finish_handshake(is_accepted); })),
       id_(session_->get_initiator_id()),
+      start_time_(network.runtime_->get_time()),
       timer_(network.runtime_->create_timer([this] { handle_timeout(); })) {
   network.blocked_addresses_.erase(address) == 0 ? send_hello() : finish_handshake(false);
 }
@@ -38,6 +39,10 @@ void LazyConnection::probe_peer() {
   if (session_stream_ != 0) session_->probe_acceptor();
 }
 
+Duration LazyConnection::get_handshake_duration() const {
+  return holds_datagrams_ ? network_.runtime_->get_time() - start_time_ : handshake_duration_;
+}
+
 bool LazyConnection::holds_datagrams() {
   const Duration now = network_.runtime_->get_time();
   if (!holds_datagrams_ && !session_->is_established() && now >= next_hello_time_) {
@@ -50,7 +55,7 @@ bool LazyConnection::holds_datagrams() {
 void LazyConnection::send_hello() {
   session_->send_hello();
   const Duration timeout = kHelloTimeout + 2 * session_->draw_round_trip();
-  timer_->set_deadline(network_.runtime_->get_time() + timeout * (1U << hello_count_++));
+  timer_->set_deadline(network_.runtime_->get_time() + timeout * (1U << 2 * hello_count_++));
 }
 
 void LazyConnection::handle_timeout() {
@@ -59,6 +64,7 @@ void LazyConnection::handle_timeout() {
 
 void LazyConnection::finish_handshake(bool is_accepted) {
   timer_->cancel();
+  handshake_duration_ = get_handshake_duration();
   holds_datagrams_ = false;
   next_hello_time_ = network_.runtime_->get_time() + std::chrono::seconds(1);
   for (const std::vector<Buffer>& frames : std::exchange(held_datagrams_, {})) {

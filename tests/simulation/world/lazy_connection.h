@@ -18,6 +18,7 @@ class LazyConnection final : private NetworkHandler {
   ConnectionId get_session_stream() const { return session_stream_; }
   std::byte* append_session_frame(size_t size);
   void probe_peer();
+  Duration get_handshake_duration() const;
   // Whether datagrams wait for the session's handshake. May repeat a handshake that has failed.
   bool holds_datagrams();
   void hold_datagram(std::vector<Buffer> frames) { held_datagrams_.push_back(std::move(frames)); }
@@ -39,6 +40,8 @@ class LazyConnection final : private NetworkHandler {
   bool holds_datagrams_ = true;
   std::vector<Buffer> held_frames_;
   std::vector<std::vector<Buffer>> held_datagrams_;
+  Duration start_time_;
+  Duration handshake_duration_{};  // Once it has ended.
   uint32_t hello_count_ = 0;
   Duration next_hello_time_{};  // After a failed handshake.
   std::unique_ptr<Timer> timer_;

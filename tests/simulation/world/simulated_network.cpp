@@ -51,6 +51,11 @@ std::byte* SimulatedNetwork::append_session_frame(ConnectionId connection, size_
   return lazy != nullptr ? lazy->append_session_frame(size) : append_frame(connection, size);
 }
 
+Duration SimulatedNetwork::get_handshake_duration(ConnectionId connection) {
+  const LazyConnection* lazy = find_lazy_connection(connection);
+  return lazy != nullptr ? lazy->get_handshake_duration() : Duration{};
+}
+
 void SimulatedNetwork::probe_peer(ConnectionId connection) {
   if (LazyConnection* lazy = find_lazy_connection(connection)) lazy->probe_peer();
 }

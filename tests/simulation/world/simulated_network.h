@@ -34,6 +34,7 @@ class SimulatedNetwork final : public Network {
   ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) override;
   std::byte* append_frame(ConnectionId connection, size_t size) override;
   std::byte* append_session_frame(ConnectionId connection, size_t size) override;
+  Duration get_handshake_duration(ConnectionId connection) override;
   void probe_peer(ConnectionId connection) override;
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;

@@ -33,7 +33,8 @@ struct PathOptions {
 class StreamWorld {
  public:
   struct End {
-    StreamProtocol protocol{kPacketBytes};
+    RoundTripEstimator round_trip;
+    StreamProtocol protocol{kPacketBytes, round_trip};
     ReplayWindow replay_window;
     size_t appended_bytes = 0;
     size_t received_bytes = 0;
@@ -163,7 +164,7 @@ TEST(StreamProtocol, SendsAPausedPeerOnlyItsWindowAndProbes) {
   world.append_bytes(1, 1'000'000);
   world.run_until(world.now + seconds(4));
   EXPECT_NEAR(world.ends[1].data_bytes, 1'099'000, 1000);
-  EXPECT_GE(world.ends[1].protocol.sender.get_stall_duration(), seconds(3));
+  EXPECT_GE(world.ends[1].protocol.sender.get_stall_duration(), seconds(2));
   ASSERT_TRUE(world.run_until(world.now + seconds(2)));
   EXPECT_EQ(world.ends[1].data_bytes, 2'000'000);
   EXPECT_EQ(world.ends[1].protocol.sender.get_stall_duration(), Duration{});
@@ -187,7 +188,8 @@ TEST(StreamProtocol, FillsACongestedLinkWithFewRetransmissions) {
 }
 
 TEST(StreamProtocol, RefusesATruncatedPacketAndAnAcknowledgementOfNothing) {
-  StreamProtocol protocol(kPacketBytes);
+  RoundTripEstimator round_trip;
+  StreamProtocol protocol(kPacketBytes, round_trip);
   for (const Buffer& packet :
        {Buffer(StreamHeader::kEncodedBytes - 1), wire::encode(StreamHeader{.expected_sequence = 2}),
         wire::encode(StreamHeader{.echoed_counter = 1})})
