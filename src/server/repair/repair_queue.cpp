@@ -67,7 +67,7 @@ TableId RepairQueue::select_next_table() {
 }
 
 std::vector<StripeId> RepairQueue::activate_stripes(TableId table, size_t max_count) {
-  auto& [waiting, active, priority_order, prioritized, next_stripe, is_stalled] = tables_.at(table);
+  auto& [waiting, active, failed, priority_order, prioritized, next_stripe, is_stalled] = tables_.at(table);
   std::vector<StripeId> stripes;
   if (is_stalled && !active.empty()) return stripes;
   // Half of the batch follows the rotation, because the prioritized stripes may be undecodable.
@@ -95,7 +95,12 @@ std::vector<StripeId> RepairQueue::activate_stripes(TableId table, size_t max_co
 void RepairQueue::deactivate_stripe(StripeKey stripe, bool is_repaired) {
   TableRepairs& table = tables_.at(stripe.table);
   BATCHSTORE_CHECK(table.active.erase(stripe.stripe) == 1);
-  if (!is_repaired) table.waiting.insert(stripe.stripe);
+  if (is_repaired) {
+    table.failed.erase(stripe.stripe);
+  } else {
+    table.failed.insert(stripe.stripe);
+    table.waiting.insert(stripe.stripe);
+  }
   if (!table.waiting.contains(stripe.stripe)) outdated_stripes_.erase(stripe);
   erase_table_if_idle(stripe.table);
 }

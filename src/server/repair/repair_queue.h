@@ -32,6 +32,11 @@ class RepairQueue {
     const auto table = tables_.find(stripe.table);
     return table != tables_.end() && table->second.active.contains(stripe.stripe);
   }
+  // Returns whether the stripe's last finished attempt has failed.
+  bool has_failed(StripeKey stripe) const {
+    const auto table = tables_.find(stripe.table);
+    return table != tables_.end() && table->second.failed.contains(stripe.stripe);
+  }
   // Returns the lowest stripe at or after `first` whose repair is pending.
   std::optional<StripeId> find_pending_stripe(TableId table, StripeId first) const;
   size_t count_pending_repairs() const { return count_repairs(/*includes_stalled=*/true); }
@@ -57,6 +62,7 @@ class RepairQueue {
   struct TableRepairs {
     absl::btree_set<StripeId> waiting;
     absl::btree_set<StripeId> active;
+    absl::btree_set<StripeId> failed;
     std::deque<StripeId> priority_order;  // The stripes of `prioritized`, oldest first.
     absl::btree_set<StripeId> prioritized;
     StripeId next_stripe = 0;

@@ -129,9 +129,7 @@ bool FoldWorker::lacks_space_for_rebuild(const TableEntry& table) const {
 
 void FoldWorker::start_fold(StripeKey stripe) {
   const auto on_symbol = [this, stripe](const TableEntry* table, Bytes stored) {
-    const FoldResult result = table == nullptr || repairs_.is_repairing(stripe)
-                                  ? FoldResult::kPostponed
-                                  : fold_symbol(*table, stripe, stored);
+    const FoldResult result = table == nullptr ? FoldResult::kPostponed : fold_symbol(*table, stripe, stored);
     if (result != FoldResult::kStaged) finish_fold(stripe, result == FoldResult::kFinished);
     --active_count_;
     write_batch_if_complete();
@@ -151,9 +149,14 @@ void FoldWorker::finish_fold(StripeKey stripe, bool has_folded) {
 
 FoldWorker::FoldResult FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
   const DeltaLedger& ledger = context_.state.get_ledger();
+  // A repair that keeps failing is nearly always active, and the writes must not wait for it. Any other one
+  // should finish, since a discard would make it start again.
+  const bool is_repairing = repairs_.is_repairing(stripe);
+  if (is_repairing && (replica_.has_caught_up(table) || !repairs_.has_failed(stripe) || !is_urgent()))
+    return FoldResult::kPostponed;
   if (!ledger.has_deltas(stripe)) return FoldResult::kFinished;
   copy_symbol(table, stored, symbol_);
-  if (!lacks_space_for_rebuild(table) &&
+  if (!is_repairing && !lacks_space_for_rebuild(table) &&
       ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
     return snapshots_.prepare_fold(table, stripe.stripe, stored, symbol_) ? store_symbol(table, stripe)
                                                                           : FoldResult::kPostponed;

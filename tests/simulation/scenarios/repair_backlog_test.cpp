@@ -48,6 +48,20 @@ TEST_F(RepairBacklog, WritesDoNotWaitForTheSymbolsOfAServerThatCatchesUp) {
   EXPECT_THAT(read_values(source_), testing::Each(3));
 }
 
+TEST_F(RepairBacklog, WritesDoNotWaitForTheGapsBetweenFailingRepairs) {
+  start_cluster({.limits = {.retained_delta_bytes = 1 << 20}});
+  create_source({.row_count = 60, .dimension = 1024});
+  start_endless_catch_up(ids_);
+  run_for(2s);  // The first attempt fails.
+  for (int count = 0; count < 50; ++count, run_for(20ms)) {
+    const Duration start_time = cluster_->world.events.get_time();
+    ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+    ASSERT_LT(cluster_->world.events.get_time() - start_time, 1s);
+  }
+  finish_repairs_and_crash_peers();
+  EXPECT_THAT(read_values(source_), testing::Each(3));
+}
+
 TEST_F(RepairBacklog, ACatchUpOnALowDiskEnds) {
   start_cluster({});
   create_source({.row_count = 60, .dimension = 1024});
