@@ -39,35 +39,26 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
   });
 }
 
-std::optional<std::span<DeltaUnit>> DeltaReceiver::decode_units(const Prepare& prepare) {
-  size_t count = 0;
-  for (const Bytes encoded : prepare.units) {
-    DeltaUnit& unit = count < units_.size() ? units_[count] : units_.emplace_back();
-    ++count;
-    if (!decode_with_hash(encoded, unit) ||
-        !std::ranges::all_of(unit.deltas, [&](const RowDelta& delta) { return is_intact(delta); })) {
-      return std::nullopt;
-    }
-  }
-  return std::span(units_).first(count);
-}
-
 bool DeltaReceiver::handle_prepare(const Prepare& prepare, ReplyCallback on_reply) {
-  const std::optional<std::span<DeltaUnit>> units = decode_units(prepare);
-  if (!units) return false;
   PrepareReply refusal{.reachable_epoch = context_.state.get_member().reachable_epoch,
                        .answers_datagram = prepare.is_datagram};
   PrepareReply reply = refusal;
   reply.is_durable = true;
   std::vector<DeltaId> new_deltas;
-  for (DeltaUnit& unit : *units) {
-    context_.state.get_ledger().prefetch_rows(unit.deltas.size(),
-                                              [&](size_t index) { return unit.deltas[index].row; });
-    const bool is_accepted = can_accept(unit, prepare.applied_index);
-    (is_accepted ? reply : refusal).sequences.push_back(unit.sequence);
-    if (is_accepted) add_to_record(unit, prepare.applied_index, new_deltas);
+  bool is_well_formed = true;
+  for (const Bytes encoded : prepare.units) {
+    is_well_formed =
+        decode_with_hash(encoded, unit_) &&
+        std::ranges::all_of(unit_.deltas, [&](const RowDelta& delta) { return is_intact(delta); });
+    if (!is_well_formed) break;
+    context_.state.get_ledger().prefetch_rows(unit_.deltas.size(),
+                                              [&](size_t index) { return unit_.deltas[index].row; });
+    const bool is_accepted = can_accept(unit_, prepare.applied_index);
+    (is_accepted ? reply : refusal).sequences.push_back(unit_.sequence);
+    if (is_accepted) add_to_record(unit_, prepare.applied_index, new_deltas);
   }
   log_record();
+  if (!is_well_formed) return false;
   if (!refusal.sequences.empty()) on_reply(refusal);
   if (reply.sequences.empty()) return true;
   unsynced_replies_.push_back({std::move(reply), std::move(on_reply), std::move(new_deltas)});

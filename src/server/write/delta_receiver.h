@@ -41,8 +41,6 @@ class DeltaReceiver {
 
   bool is_intact(const RowDelta& delta) const;
   bool can_accept(const DeltaUnit& unit, CommitIndex sender_index) const;
-  // Returns the first units of units_.
-  std::optional<std::span<DeltaUnit>> decode_units(const Prepare& prepare);
   // Consecutive units share a record, and so a DeltaBatch. Moves the deltas out of `unit`.
   void add_to_record(DeltaUnit& unit, CommitIndex sender_index, std::vector<DeltaId>& new_deltas);
   void log_record();
@@ -54,7 +52,7 @@ class DeltaReceiver {
   CommitIndex initial_stable_index_;  // Bounds the indexes of the deltas that earlier processes have folded.
   std::deque<UnsyncedReply> unsynced_replies_;
   // These are used only during handle_prepare, and keep their memory.
-  std::vector<DeltaUnit> units_;
+  DeltaUnit unit_;
   PrepareRecord record_;
 };
 
