@@ -12,7 +12,9 @@ from pathlib import Path
 
 import batchstore
 import numpy as np
+import pytest
 from fault_run import FaultRun, print_figures
+from fault_scale import SCALE
 from numpy.testing import assert_array_equal
 from support.local_cluster import COMMAND_TIMEOUT_SECONDS, TOLERANT_TIMING, wait_until
 from training_load import check_recovery_sets
@@ -74,12 +76,14 @@ def test_request_ids_survive_a_checkpoint_and_a_crash_of_all_nodes(new_run: Faul
     run.check_promises()
 
 
-def test_bulk_adds_apply_once_across_crashes_of_all_nodes(new_run: FaultRun) -> None:
+@pytest.mark.parametrize("code", [SCALE.code, "replica3"])
+def test_bulk_adds_apply_once_across_crashes_of_all_nodes(new_run: FaultRun, code: str) -> None:
     """Low limits keep folds and checkpoints running. Repairs must not hide a corrupt symbol."""
     run, cluster, generator = new_run, new_run.cluster, random.Random(12)
     run.start_cluster(
         *("--encrypt", "--set", f"limits.checkpoint_log_bytes={1 << 20}"),
         *("--set", f"limits.retained_delta_bytes={4 << 20}"),
+        code=code,
     )
     run.start_recorder()
     client = batchstore.connect(cluster.cluster_file, timeout=COMMAND_TIMEOUT_SECONDS, cache_bytes=0)
