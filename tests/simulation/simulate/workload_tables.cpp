@@ -85,7 +85,6 @@ void Workload::adopt_added_rows() {
 void Workload::start_migration(Worker& worker, const Target& target) {
   // Until then, every call on a table that has moved begins at its earlier entry.
   if (random_.draw_boolean(0.5)) {
-    adopt_added_rows();
     for (Target& other : targets_) adopt_migration(cluster_.get_catalog(), other.table->spec);
   }
   const TableSpec& spec = state_ && random_.draw_boolean(0.5) ? state_->get_table() : target.table->spec;
