@@ -111,9 +111,10 @@ class _Rendezvous:
             for rank, call_id in call_ids.items():
                 self._publish_message(f"result/{rank}", [call_id, result])
         self._start_time = time.monotonic()
-        for rank in call_ids:  # This process may host the store, and exit next.
-            while self._fetch_message(f"result/{rank}"):
-                self._wait_for_poll(rank)
+        with contextlib.suppress(UnsupportedOperationError):  # The result holds even for a slow rank.
+            for rank in call_ids:  # This process may host the store, and exit next.
+                while self._fetch_message(f"result/{rank}"):
+                    self._wait_for_poll(rank)
         return sorted(values)
 
     def _send_vote(self, value: str) -> list[str]:
@@ -129,7 +130,8 @@ class _Rendezvous:
             except UnsupportedOperationError:
                 if vote is None or self._claim_vote(rank, vote, "withdrawn") or is_counted:
                     raise
-                self._start_time, is_counted = time.monotonic(), True  # The others may write.
+                # The others may write, so this waits well beyond the first rank's own timeout.
+                self._timeout_seconds, is_counted = 3 * self._timeout_seconds, True
         self._publish_message(f"result/{rank}", None)
         if isinstance(result[1], str):
             raise UnsupportedOperationError(result[1])
