@@ -31,12 +31,15 @@ const std::map<std::string, Workload> kWorkloads = {
     {"zipf0.99-batch1", {.zipf_exponent = 0.99, .batch_size = 1}},
     {"zipf1.1", {}},
     {"zipf1.1-batch512", {.batch_size = 512}},
+    {"zipf1.1-batch4096", {.batch_size = 4096}},
     {"zipf1.1-batch8", {.batch_size = 8}},
     {"zipf1.1-batch1", {.batch_size = 1}},
     {"zipf1.3", {.zipf_exponent = 1.3}},
+    {"zipf1.3-batch4096", {.zipf_exponent = 1.3, .batch_size = 4096}},
     {"zipf1.3-batch8", {.zipf_exponent = 1.3, .batch_size = 8}},
     {"zipf1.3-batch1", {.zipf_exponent = 1.3, .batch_size = 1}},
     {"down", {.down_fraction = 0.05}},
+    {"down-batch4096", {.batch_size = 4096, .down_fraction = 0.05}},
     {"lock-step", {.is_lock_step = true}},
     {"moving", {.hot_shift_rounds = 200}},
     {"updates", {.update_rate = 0.4}},
@@ -167,6 +170,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--hot-copy-bytes", arguments.cluster.limits.hot_copy_bytes,
                  "Per server; 0 turns copies off");
   app.add_option("--gateways", arguments.cluster.gateway_count, "With 0, clients ask the leaders");
+  app.add_option("--planner-threads", arguments.cluster.planners.thread_count, "With 0, no plan is drafted");
   app.add_flag("--count-cpu", arguments.counts_cpu_time, "Give each coordinator and gateway one core");
   app.add_flag("--cold", arguments.is_cold, "Include the warm-up in the measurement");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");

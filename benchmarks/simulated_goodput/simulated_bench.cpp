@@ -19,8 +19,9 @@ constexpr int kLateRoundsOutsideSearch = 10'000;
 constexpr Duration kEtcdElectionDuration = std::chrono::milliseconds(500);
 constexpr Duration kEtcdHedgeInterval = std::chrono::milliseconds(50);
 
-// Work is charged by the bytes of the messages. See journal/gateways.md for the measurements.
-constexpr Processor::Costs kLeaderCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(7000)};
+// Work is charged by the bytes of the messages. See journal/gateways.md and planner-threads.md for the
+// measurements.
+constexpr Processor::Costs kLeaderCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(8500)};
 constexpr Processor::Costs kGatewayCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(2500)};
 
 }  // namespace

@@ -141,29 +141,30 @@ void Planner::draft_tasks(std::span<const std::unique_ptr<PlanTask>> tasks, cons
     const ReadBudget& budget = options_.budget;
     drafter_.emplace(options_.layout,
                      budget.is_limited() ? std::optional(budget.quantum_rounds) : std::nullopt);
-    hot_rows_.emplace(parameters_.position_count);
+    hot_rows_.emplace(parameters_.position_count, budget.quantum_rounds);
   }
   if (is_first_draft || readable != drafter_positions_.readable || slow != drafter_positions_.slow) {
     drafter_->set_down_positions(find_down_positions(*options_.layout, readable), slow);
     drafter_positions_ = state_.positions;
   }
   drafter_->set_backlogs(load.backlogs);
+  hot_rows_->set_load(load.bulk_utilization, load.backlogs);
   for (const std::unique_ptr<PlanTask>& task : tasks) {
     if (!decode_task(*task, task->body)) continue;
     prepare_task(*task);
     if (!task->needs_planning()) continue;
     read_row_states(*task);
-    draft_sets(*task, load.bulk_utilization);
+    draft_sets(*task);
   }
 }
 
 // The scheduler keeps the small lane, for its batch guarantee, and the rows that may have hot copies.
-void Planner::draft_sets(PlanTask& task, double bulk_utilization) {
+void Planner::draft_sets(PlanTask& task) {
   std::vector<uint32_t>& kept_requests = task.draft.kept_requests;
   kept_requests.resize(task.request.is_bulk ? 0 : task.request.items.size());
   std::iota(kept_requests.begin(), kept_requests.end(), 0);
   if (task.request.is_bulk && task.request.allows_copies && options_.uses_copies)
-    hot_rows_->list_hot_items(task.request, bulk_utilization, kept_requests);
+    hot_rows_->list_hot_items(task.request, kept_requests);
   drafter_->draft_sets(task.job, task.draft);
   task.is_drafted = true;
 }

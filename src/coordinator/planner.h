@@ -50,7 +50,7 @@ class Planner {
   ReplyCode check_table(const PlanTable& table) const;
   bool build_job(PlanTask& task) const;
   bool is_closed(const PlanRequest& request, const PlanItem& item) const;
-  void draft_sets(PlanTask& task, double bulk_utilization);
+  void draft_sets(PlanTask& task);
 
   const PlannerOptions options_;
   const LayoutParameters& parameters_ = options_.layout->get_parameters();

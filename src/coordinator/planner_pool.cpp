@@ -23,11 +23,8 @@ PlannerPool::PlannerPool(const CoordinatorContext& context, PlanLog& log, const 
       plans_(plans),
       on_drafted_(std::move(on_drafted)),
       start_timer_(context.environment.runtime.create_timer([this] { start_jobs(); })) {
-  for (JobRunner* runner : context.environment.planner_threads) {
-    // NOLINTNEXTLINE(modernize-make-unique): an Assignment is an aggregate that cannot be moved.
-    threads_.push_back(
-        {*runner, log.add_reader(), std::unique_ptr<Assignment>(new Assignment{plans.get_options()})});
-  }
+  for (JobRunner* runner : context.environment.planner_threads)
+    threads_.push_back({*runner, log.add_reader(), std::make_unique<Assignment>(plans.get_options())});
 }
 
 bool PlannerPool::is_full() const { return waiting_bytes_ >= kMaxWaitingBytes; }

@@ -74,15 +74,16 @@ TEST(SetDrafter, BalancesAsWellAsTheSchedulerFromOutdatedBacklogs) {
 }
 
 // Each request has the row of stripe 0 as its item 5. The other rows never repeat.
-std::vector<uint32_t> list_last_hot_items(size_t item_count, double utilization) {
-  HotRowFilter filter(/*position_count=*/49);
+std::vector<uint32_t> list_last_hot_items(size_t item_count, double utilization, uint32_t backlog = 0) {
+  HotRowFilter filter(/*position_count=*/49, /*quantum_rounds=*/20);
+  filter.set_load(utilization, std::vector<uint32_t>(49, backlog));
   PlanRequest request{.tables = {{.id = 1}}, .items = std::vector<PlanItem>(item_count)};
   std::vector<uint32_t> hot_items;
   for (StripeId stripe = 0; stripe < 200'000;) {
     for (PlanItem& item : request.items) item = {.stripe = ++stripe, .slot = 0};
     request.items[5].stripe = 0;
     hot_items.clear();
-    filter.list_hot_items(request, utilization, hot_items);
+    filter.list_hot_items(request, hot_items);
   }
   return hot_items;
 }
@@ -90,7 +91,9 @@ std::vector<uint32_t> list_last_hot_items(size_t item_count, double utilization)
 TEST(HotRowFilter, FindsARowThatTakesATenthOfAServer) {
   EXPECT_EQ(list_last_hot_items(300, 0.9), std::vector<uint32_t>{5});  // 15% of a server's tokens.
   EXPECT_TRUE(list_last_hot_items(300, 0.3).empty());                  // 5%.
-  EXPECT_TRUE(list_last_hot_items(4096, 1).empty());                   // 1%.
+  EXPECT_TRUE(list_last_hot_items(700, 1).empty());                    // 7%.
+  EXPECT_EQ(list_last_hot_items(700, 1, /*backlog=*/1000), std::vector<uint32_t>{5});
+  EXPECT_TRUE(list_last_hot_items(4096, 1).empty());  // 1%.
 }
 
 }  // namespace
