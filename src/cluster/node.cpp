@@ -95,10 +95,14 @@ uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& c
                                 uint32_t core_count) {
   constexpr size_t kMaxThreadCount = 4;
   constexpr size_t kMaxGatewaysWithoutThreads = 16;
+  constexpr uint64_t kMaxTokenRateWithoutThreads = 10'000'000;  // See journal/planner-threads.md.
   const std::vector<Node> nodes = find_host_nodes(config, get_host(coordinator)).value();
+  const uint64_t token_rate = uint64_t{config.get_read_budget(config.get_pool_id(coordinator.group))} *
+                              std::ranges::count(config.servers, coordinator.group, &NodeConfig::group);
   const bool has_few_gateways =
       !config.gateways.empty() && config.gateways.size() <= kMaxGatewaysWithoutThreads;
-  if (has_few_gateways || list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
+  if (has_few_gateways && token_rate <= kMaxTokenRateWithoutThreads) return 0;
+  if (list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
   const size_t free_core_count =
       (core_count - nodes.size()) / std::ranges::count(nodes, NodeRole::kCoordinator, &Node::role);
   // A single thread would only move the bottleneck.

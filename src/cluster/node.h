@@ -51,8 +51,8 @@ absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view nam
 
 // Returns the socket threads that suit `coordinator` on a host with `core_count` cores: up to 4 of those that
 // the host's nodes leave free. A cluster on one host gets none, because its clients need them.
-// Neither does one with 1 to 16 gateways: its leaders are far from a full core, and each packet would wake
-// two threads.
+// Neither does one with 1 to 16 gateways, unless the group has over 10 million tokens per second: its leader
+// is far from a full core, and each packet would wake two threads.
 uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& coordinator,
                                 uint32_t core_count);
 

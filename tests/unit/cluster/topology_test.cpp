@@ -25,6 +25,17 @@ TEST(Topology, CoordinatorGetsIoThreadsForTheFreeCoresOfItsHost) {
   EXPECT_EQ(choose_count({{"only", 7}}, 32), 0);
 }
 
+TEST(Topology, CoordinatorBehindGatewaysGetsIoThreadsOnlyForManyTokens) {
+  const std::vector<Host> hosts = {{"storage", 7}, {"first", 0}, {"second", 0}, {"third", 0}};
+  ClusterConfig config =
+      make_cluster_config("/", hosts, {.code = "simplex7"}, {.etcd_member_count = 1}).value();
+  config.gateways = {{.name = "gateway", .address = "storage:1"}};
+  config.read_budget = 1'000'000;
+  EXPECT_EQ(choose_io_thread_count(config, config.coordinators[0], 32), 0);
+  config.read_budget = 2'000'000;
+  EXPECT_EQ(choose_io_thread_count(config, config.coordinators[0], 32), 4);
+}
+
 TEST(Topology, InfersTheDataRootOnlyFromPlannedDirectories) {
   ClusterConfig config =
       make_cluster_config("/", {{"only", 3}}, {}, {.etcd_member_count = 1, .data_root = "/srv/rows"}).value();
