@@ -1,7 +1,7 @@
 """Measures one real leader of 225 servers under plan requests and commits, with some servers down.
 
-The servers are mocks, and no symbol is read. All traffic is encrypted. Prints one line per rate, with the cores
-of the leader's threads.
+The servers are mocks, and no symbol is read. All traffic is encrypted. Prints one line per rate, with the
+cores of the leader's threads.
 """
 
 import argparse
@@ -15,10 +15,9 @@ from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from reporting.processes import BenchmarkError, run_cluster, run_command, run_json_command
+from reporting.processes import Result, run_cluster, run_command, run_json_command
 
 SERVER_COUNT = 225
-START_TIMEOUT_SECONDS = 60
 SMALL_BATCH = 32
 
 
@@ -33,11 +32,19 @@ def get_thread_times(process_id: int) -> Counter[str]:
     return nanoseconds
 
 
+def get_status(executable: str, directory: str) -> Result:
+    # The mocks answer no status request.
+    return run_json_command([executable, "cluster", "status", "--dir", directory, "--json", "--timeout", 0.2])
+
+
 def find_coordinator(executable: str, directory: str) -> int:
-    command = [executable, "cluster", "status", "--dir", directory, "--json", "--timeout", "1"]
-    return next(
-        int(node["pid"]) for node in run_json_command(command)["nodes"] if node["role"] == "coordinator"
-    )
+    nodes = get_status(executable, directory)["nodes"]
+    return next(int(node["pid"]) for node in nodes if node["role"] == "coordinator")
+
+
+def count_commits(executable: str, directory: str) -> tuple[float, int]:
+    """Return the time of the request, and the leader's count."""
+    return time.monotonic(), int(get_status(executable, directory)["groups"][0]["commits"])
 
 
 @contextlib.contextmanager
@@ -77,15 +84,18 @@ def measure_rate(options: argparse.Namespace, directory: str, leader_id: int, ro
     loads = {"lookups": ["--batch", options.batch, "--rate", row_rate / options.batch]}
     if options.small_rate:
         loads["small lookups"] = ["--batch", SMALL_BATCH, "--rate", options.small_rate]
+    first_time, first_count = count_commits(options.executable, directory)
     with ThreadPoolExecutor() as pool:
         results = {name: pool.submit(run_command, [*command, *load]) for name, load in loads.items()}
         time.sleep(options.seconds / 2)
         start_time, start_times = time.monotonic(), get_thread_times(leader_id)
         time.sleep(options.seconds / 2)
         used, elapsed = get_thread_times(leader_id) - start_times, time.monotonic() - start_time
-    cores = " ".join(f"{name}={nanoseconds / 1e9 / elapsed:.2f}" for name, nanoseconds in used.most_common(4))
+    last_time, last_count = count_commits(options.executable, directory)
+    commit_rate = (last_count - first_count) / (last_time - first_time)
+    cores = " ".join(f"{name}={nanoseconds / 1e9 / elapsed:.2f}" for name, nanoseconds in used.most_common(5))
     lines = "; ".join(f"{name}: {result.result().strip()}" for name, result in results.items())
-    return f"rows/s={row_rate:.0f} cores: {cores}; {lines}"
+    return f"rows/s={row_rate:.0f} commits/s={commit_rate:.0f} cores: {cores}; {lines}"
 
 
 def main() -> None:
@@ -101,10 +111,14 @@ def main() -> None:
     parser.add_argument("--commit-rate", type=int, default=50_000, help="rows per second")
     parser.add_argument("--commit-batch", type=int, default=8, help="rows per commit request")
     parser.add_argument("--gateways", type=int, default=0)
+    parser.add_argument("--io-threads", type=int, default=0, help="of the leader")
+    parser.add_argument("--planner-threads", type=int, default=2)
     parser.add_argument("--workers", type=int, default=32, help="connections")
     parser.add_argument("--start-seconds", type=int, default=8)
     parser.add_argument("--seconds", type=int, default=6, help="per rate")
     options = parser.parse_args()
+    os.environ["BATCHSTORE_IO_THREADS"] = str(options.io_threads)
+    os.environ["BATCHSTORE_PLANNER_THREADS"] = str(options.planner_threads)
     options.executable = options.executable or str(options.build / "batchstore")
     with tempfile.TemporaryDirectory() as directory, run_mocked_cluster(options, directory) as leader_id:
         for row_rate in options.rates:
