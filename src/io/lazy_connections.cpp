@@ -273,13 +273,7 @@ void LazyConnections::start_path_tests(size_t max_count) {
 void LazyConnections::finish_path_test(Entry& entry) {
   if (!entry.is_suspected) return;
   has_found_blocked_path_ = true;
-  const bool is_conclusive = context_.shared.last_handshake_duration.load() <= kMaxConclusiveTestDuration;
-  // Until some node has answered a hello, the whole network is taken to block UDP.
-  if (is_conclusive && !has_received_welcome_) {
-    for (const auto& [id, other] : entries_) fall_back_to_stream(*other);
-    return;
-  }
-  if (is_conclusive) {
+  if (context_.shared.last_handshake_duration.load() <= kMaxConclusiveTestDuration) {
     test_count_ = 0;
     start_path_tests(kTestsPerBlockedPath);
   } else if (!has_received_welcome_) {
