@@ -1,32 +1,35 @@
-# Simultaneous first lookups cause a handshake storm (open)
+# Simultaneous first lookups starved the servers
 
 **Found by** an independent tester (a model).
 
 **Symptom.** 15 servers and 1,200 new clients shared 2 cores. 1,198 of their first lookups failed, after 66,070 TCP connections. In batches of 100, none failed.
 
-**Cause.** A client whose hellos or reads are late opens TLS streams, whose handshakes delay the others. Its silence timer closes a connection after 2 to 4 s, even during the
-handshake, and the retry opens another. Nothing limits the handshakes in progress.
+**Cause.** Several timers of a waiting client ran at fixed rates. A server is one thread among 1,200 runnable ones, so it got almost no CPU time, and the clients kept waiting.
+Late hellos and reads opened TLS streams, and the silence timer closed connections during their handshake.
 
-**Failed attempts.** One run each, on cores that other jobs used too.
+**Failed attempts.** Seven earlier ones lengthened the silence timeout, sent more hellos, or limited the fallback to streams. At best 1,073 lookups still failed, after 27,673 to 58,439 connections.
+Each removed one source of load, and any other suffices. Counting the probes of all clients found them.
 
-| change | failed lookups | connections |
-|---|---|---|
-| 8 times the silence timeout for servers | 1,190 | 38,667 |
-| The same for all nodes | 1,194 | 55,210 |
-| 8 hellos before the first stream | 1,195 | 58,439 |
-| 8 hellos, and no stream after late reads | 1,193 | 27,673 |
-| 9 hellos, no stream after late reads, and the longer timeout for all nodes | 1,182 | 32,985 |
+## Steps
 
-Each would also slow the recovery from a partition or from blocked UDP, so none was kept.
+One run each, on cores that compilers used too. The clients were threads of 12 processes, each with its own `Client`, and each looked up 64 rows with a timeout of 30 s. 3,600 of the connections are to the coordinators.
 
-Two later attempts kept a connection open during its TLS handshake, and repeated late hellos and reads as datagrams. The unchanged build had 1,194 failures and 74,315 connections.
+| change, added to those above | failed of 1,200 | TCP connections | what the counts showed next |
+|---|---:|---:|---|
+| [Session streams](session-streams.md), and a lateness probe that slows down from 5 ms | 1,187 | 27,301 | 59,058 silent links were closed, so each welcome answered a hello that had been given up |
+| A link outlasts its session's handshake | 1,180 | 38,854 | TLS overtook the queue of hellos, which moved all of a client's servers to TCP |
+| A slow TLS test proves nothing; 64 hellos per turn | 1,145 | 7,029 | 900,000 checks of late reads, and 300,000 hedges |
+| A check waits a quarter of the time waited so far | 479 | 18,940 | 290,000 stream probes, and three retries per row |
+| Hellos and probes back off fourfold from the measured handshake; no read is lost while most servers are in theirs | 0 | 6,620 | The last lookup ended after 10.4 s |
 
-| change | failed lookups | connections |
-|---|---|---|
-| One fallback to a stream per client in 8 s, unless a handshake has just been fast | 1,200 | 57,236 |
-| No fallback after late hellos or reads | 1,073 | 30,199 |
+4,096 clients that also connected at once, on 4 cores with 15 servers: no failure and no eviction, and the last lookup ended after 23 s. One step earlier, 3,994 failed.
 
-So those fallbacks are not the only source of connections; the others were not traced. In the unchanged build, the clients' I/O threads took 41% of the CPU time, TLS handshakes 27%,
-and the nodes' event loops 23%. That run also evicted one running server.
+**Wrong guess:** that TLS was the cause. With the handshakes down to 7,029, as many lookups failed as before.
 
-**Test.** tests/python/test_handshake_backlog.py is expected to fail. It shows the restarted handshakes, which are only one part of the cause.
+## What is left
+
+With 49 servers and 512 ids per lookup on those 4 cores, 569 to 1,760 of 4,096 lookups timed out in three runs of similar builds, and no server was evicted. That is 200,000 sessions and 2 M rows.
+TLS still took 22 to 27% of the CPU time, for about five tests per client. A node could delay clients' TLS handshakes while hellos are queued; that is not built.
+And nearly every row was requested twice, because its read had expired while it waited for the handshake.
+
+**Tests.** tests/python/test_handshake_backlog.py, `LazyConnectionTest.OpensFewStreamsToANodeThatLacksCpuTime` and `DatagramRead.IsNotRepeatedWhileMostServersAreInTheirHandshake`.

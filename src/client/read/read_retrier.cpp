@@ -15,7 +15,7 @@ Duration get_hedge_delay(const ReadBatch& batch) {
 }
 
 // A retry waits longer, so that a path that is slower than measured still completes a read. From the third
-// unanswered one, which uses TCP, each doubles the wait, up to a quarter of the call's timeout.
+// unanswered one, which uses a stream, each doubles the wait, up to a quarter of the call's timeout.
 Duration apply_backoff(const ReadBatch& batch, Duration timeout) {
   const RetryState& retry = batch.get_retry_state();
   if (retry.retry_count == 0) return timeout;

@@ -50,6 +50,16 @@ TEST_F(DatagramRead, IsRepeatedAfterItsLifetimeIfNoHedgeCanReplaceIt) {
   expect_rows(calls_.back());
 }
 
+TEST_F(DatagramRead, IsNotRepeatedWhileMostServersAreInTheirHandshake) {
+  start_lookup(make_id_range(64), 60s);
+  network_.handshake_duration = 1500ms;
+  answer_plan(take_message<PlanRequest>());
+  run_for(1400ms);
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  EXPECT_TRUE(network_.take_messages<ReadRequest>().empty());
+  EXPECT_FALSE(take_message<PlanRequest>(1s).message.items.empty());
+}
+
 TEST_F(DatagramRead, OpensNoStreamAfterFailuresOtherThanLosses) {
   Sent<ReadRequest> read = request_row();
   for (int count = 0; count < 4; ++count) {

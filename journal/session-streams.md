@@ -1,0 +1,57 @@
+# Large replies over a reliable stream inside the session
+
+## Problem
+
+400 new clients at 3 M rows/s had a p99 of about 1 s, against 20 ms warm. On 4 cores, 50 new clients of 49 servers took 3.9 CPU seconds more than warm ones, for 2,450 connections.
+That is 1.6 ms each, two thirds of it on the server. At the start of the full load, 36,000 pairs per second would need 57 cores.
+
+## Options
+
+| option | verdict |
+|---|---|
+| TCP with the session's handshake instead of TLS | It keeps a descriptor per server, which the target forbids. Not built |
+| Unreliable replies, with the client pacing its requests | A read that waits misses its round, and each lost packet costs a plan and a token. Not built |
+| A QUIC library | It brings the TLS handshake back. Not built |
+| **A reliable stream under the session's keys** | Chosen. The read path changed in two calls |
+
+- **Each packet is sealed by itself.** At 1% loss, a body of 44 packets would be lost a third of the time. The cipher keeps its last expanded key.
+- **A timeout sends a probe, never data,** since a client that lacks CPU time looks like a lossy path.
+- **Most replies need no acknowledgement of their own.** It rides on the next request, or goes to the batched queue, which wakes no busy server.
+- **Windows are static shares of the receive buffers.** A lookup asks all servers at once, so nothing would be gained by overcommitting them. Four sockets give each of 49 servers 340 KB, twice a run of 84 rows.
+
+**Wrong guess:** that frames could be lost silently when a path stops carrying UDP, because hedges would cover them. 2 of 600 seeds timed out. The connection now fails, and its successor starts with TCP.
+
+## Results
+
+49 servers and all clients on 4 cores of a machine with a load average of 30 to 70, builds with -O2 and no LTO, lookups of 4,096 ids of 2 KiB. Each figure is one run of 3 or 4 s, so only large differences count.
+CPU time is in µs per row for servers + clients. The full load has not run on this code.
+
+| case | TCP | session stream |
+|---|---|---|
+| 50 new clients, 200,000 rows/s, p99 in ms | 92, 81, 85 | 86, 21, 31; warm clients 21 to 29 with either |
+| ... encrypted, 150,000 rows/s | 135 | 30 |
+| ... and an MTU of 1,500 | 128 | 33 |
+| Warm, 4 clients, encrypted, CPU time | 2.50 + 2.33 | 1.40 + 1.43 |
+| ... and an MTU of 1,500 | 2.41 + 2.11 | 1.48 + 1.64 |
+| Warm, **not encrypted**, CPU time | 0.93 + 1.20, 1.09 + 1.38, 1.00 + 1.30 | **1.29 + 1.19** |
+| ... and an MTU of 1,500 | 1.12 + 1.43 | **1.29 + 1.40** |
+| One client, MTU 1,500, netem drops 1%: p50 / p99 in ms | 50 / 96 | 17 / 28 |
+| One client, 1 Gbit/s with a queue of 128 KB | 89 / 287 | 106 / 205 |
+| Two clients, UDP dropped from the start | 21 / 37 | 17 / 31, over TCP |
+
+The first run after a cluster's start was slow with both transports; the cause was not traced.
+
+## Cleartext costs the servers more
+
+TCP sends a row from the cache to the kernel in one copy. The stream must keep it until it is acknowledged, in memory that has left the CPU's caches, and then copies it into a packet.
+Copies took 20% of all CPU time, against 12%. The ratio of the servers' to the clients' CPU time, which the other load disturbs less, is 0.78 with TCP.
+
+| variant | ratio |
+|---|---:|
+| Send after each 64 frames | 1.15 |
+| Prefetch the source | 1.21 |
+| Prefetch the source and the destination | 1.07 |
+| `rep movsb` | 1.10 |
+| **Send each full batch at once** | 1.08 |
+
+Untried: gathering a cleartext packet from the source, and keeping the copy with non-temporal stores. The profile suggests that it would halve the gap.
