@@ -106,3 +106,7 @@ One run each, or two where two figures stand. Latencies are p50 / p99 in ms. The
 | ... 5 M rows/s offered by 4,100 new clients | 86 / 271; no failure | Nothing. One VM missed the start |
 
 A window follows the slowest read of each plan. A lookup of 4,096 ids reads every server, so one starved VM at a time keeps all windows at one lookup: 4,096 rows per 140 ms and client are the 8.9 M rows/s that the leaders planned.
+[That rule has changed since](flow-control.md#a-pause-is-not-a-queue).
+
+The slow writes may come from `WritePacer`, which spaces a primary's writes by 64 times the delay of its commits above their minimum: 2 ms too many give 450 primaries the measured 3,450 commits/s.
+That is unconfirmed. In `server_stalls`, with round trips of 12 and 20 ms and paused servers, the pacer changes the writes' p99 by under 5%, but that benchmark never pauses the leader.
