@@ -24,7 +24,7 @@ That is 1.6 ms each, two thirds of it on the server. At the start of the full lo
 ## Results
 
 49 servers and all clients on 4 cores of a machine with a load average of 30 to 70, builds with -O2 and no LTO, lookups of 4,096 ids of 2 KiB. Each figure is one run of 3 or 4 s, so only large differences count.
-CPU time is in µs per row for servers + clients. The full load has not run on this code.
+CPU time is in µs per row for servers + clients.
 
 | case | TCP | session stream |
 |---|---|---|
@@ -33,13 +33,16 @@ CPU time is in µs per row for servers + clients. The full load has not run on t
 | ... and an MTU of 1,500 | 128 | 33 |
 | Warm, 4 clients, encrypted, CPU time | 2.50 + 2.33 | 1.40 + 1.43 |
 | ... and an MTU of 1,500 | 2.41 + 2.11 | 1.48 + 1.64 |
-| Warm, **not encrypted**, CPU time | 0.93 + 1.20, 1.09 + 1.38, 1.00 + 1.30 | **1.29 + 1.19** |
+| Warm, **not encrypted**, CPU time | 0.93 + 1.20, 1.09 + 1.38, 1.00 + 1.30 | **1.14 + 1.20, 1.31 + 1.28, 1.24 + 1.22** |
 | ... and an MTU of 1,500 | 1.12 + 1.43 | **1.29 + 1.40** |
 | One client, MTU 1,500, netem drops 1%: p50 / p99 in ms | 50 / 96 | 17 / 28 |
 | One client, 1 Gbit/s with a queue of 128 KB | 89 / 287 | 106 / 205 |
 | Two clients, UDP dropped from the start | 21 / 37 | 17 / 31, over TCP |
 
-The first run after a cluster's start was slow with both transports; the cause was not traced.
+On 32 idle cores, three alternating runs of `slice-3M` with new clients had p99s of 1,827 to 2,966 ms before, and 60, 37 and 25 ms after. The servers' CPU time in `slice-closed`, which is not encrypted,
+rose from 2.3 to 2.85 µs per row. Both comparisons include other commits, and precede the prefetch below.
+
+On the 4 cores, the first run after a cluster's start was slow with both transports; the cause was not traced.
 
 ## Cleartext costs the servers more
 
@@ -52,6 +55,15 @@ Copies took 20% of all CPU time, against 12%. The ratio of the servers' to the c
 | Prefetch the source | 1.21 |
 | Prefetch the source and the destination | 1.07 |
 | `rep movsb` | 1.10 |
-| **Send each full batch at once** | 1.08 |
+| Send each full batch at once | 1.08 |
 
-Untried: gathering a cleartext packet from the source, and keeping the copy with non-temporal stores. The profile suggests that it would halve the gap.
+A second series had three alternating runs, in which TCP had 0.80, 0.91 and 0.81:
+
+| variant | ratio |
+|---|---:|
+| Send each full batch at once | 1.06, 1.21, 1.13 |
+| **... and prefetch the destination** | 0.95, 1.02, 1.02 |
+
+**Wrong guess:** that rows should go from the cache straight into the packet, with non-temporal stores for the retained copy. That gave 1.26 to 1.33, and even 1.17 with no retained copy at all.
+The frames' heads still missed the caches, and the bookkeeping per row cost more than the second copy of a whole packet. It was not kept.
+A server that could lend a cached row until its acknowledgement would need no copy; that is untried.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/bytes.h"
+
 namespace batchstore {
 namespace {
 
@@ -24,6 +26,14 @@ std::byte* OutputQueue::append_bytes(ChunkPool& pool, size_t size) {
   tail_->end += static_cast<uint32_t>(size);
   size_ += size;
   return data;
+}
+
+void OutputQueue::prefetch_free_space(size_t size) const {
+  if (tail_ == nullptr) return;
+  const size_t end = std::min<size_t>(tail_->end + size, tail_->capacity);
+  // Into the second level, which has room for more outstanding loads.
+  for (size_t offset = tail_->end; offset < end; offset += kCacheLineBytes)
+    __builtin_prefetch(tail_->get_data() + offset, 0, 2);
 }
 
 ssize_t OutputQueue::send_bytes(int socket) const {

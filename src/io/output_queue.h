@@ -20,6 +20,8 @@ class OutputQueue {
 
   // Appends `size` contiguous, uninitialized bytes and returns them.
   std::byte* append_bytes(ChunkPool& pool, size_t size);
+  // Starts to load the memory of the next `size` appended bytes into the CPU's caches, if it is allocated.
+  void prefetch_free_space(size_t size) const;
   // Offers the start of the queue to `socket` in one system call, and returns its result. The queue must
   // not be empty, and is left unchanged.
   ssize_t send_bytes(int socket) const;

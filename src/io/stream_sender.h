@@ -22,7 +22,12 @@ class StreamSender {
   StreamSender(size_t max_data_bytes, RoundTripEstimator& shared_round_trip);
 
   // Queues `size` bytes and returns their memory.
-  std::byte* append_bytes(ChunkPool& pool, size_t size) { return output_.append_bytes(pool, size); }
+  std::byte* append_bytes(ChunkPool& pool, size_t size) {
+    std::byte* const bytes = output_.append_bytes(pool, size);
+    // The memory was last used before an acknowledgement, so it has left the caches.
+    output_.prefetch_free_space(size);
+    return bytes;
+  }
   size_t get_unsent_bytes() const { return first_offset_ + output_.size() - next_offset_; }
   // Includes the unacknowledged bytes.
   size_t get_retained_bytes() const { return output_.size(); }

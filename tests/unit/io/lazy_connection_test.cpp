@@ -234,9 +234,12 @@ TEST_P(LazyConnectionTest, CarriesFramesOfAnySizeInOrderWithoutAStream) {
     EXPECT_NE(deliver_datagram(connection), accepted);
     std::vector<std::string> texts;
     for (size_t size = 1; size < 3'000'000; size += size / 2 + 1) {
-      const std::string& text = texts.emplace_back(size, static_cast<char>(size));
-      const SplitFrame frame{std::as_bytes(std::span(text))};
-      size % 2 == 0 ? send_text(*node_, accepted, text) : node_->send_frames(accepted, {&frame, 1});
+      std::string text(size, 0);
+      for (size_t index = 0; index < size; ++index) text[index] = static_cast<char>(index % 251 + size);
+      texts.push_back(text);
+      const Bytes content = std::as_bytes(std::span(text));
+      const SplitFrame frame{content.first(size / 3), content.subspan(size / 3)};
+      size % 4 == 0 ? send_text(*node_, accepted, text) : node_->send_frames(accepted, {&frame, 1});
     }
     EXPECT_GT(node_->get_queued_bytes(accepted), 0);
     ASSERT_TRUE(run_until([&] { return client_handler_.frames.size() == texts.size(); }));
