@@ -180,23 +180,24 @@ TEST_F(StagedWriteTest, ABatchThatTimesOutIsLoggedInstead) {
 
 // The checkpoint has deferred bytes for a slot that is free.
 TEST_F(StagedWriteTest, AReplayOfDeferredWritesDamagesNoStagedSymbol) {
-  write_symbol(kCreatedShape, 0, 1);
+  options.checkpoint_log_bytes = 64 << 20;
+  for (StripeId stripe = 0; stripe < 10; ++stripe) write_symbol(kCreatedShape, stripe, 1);
   wait_until_idle();
-  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 2));
+  reopen_after_power_loss();
+  const std::string name = disk.list_files("symbols-").at(0);
+  disk.make_block_unreadable(name, 0);
+  write_symbol(kCreatedShape, 0, 2);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 3));
   write_batch();
-  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 3));  // Is outdated, and so leaves a third slot free.
-  disk.make_block_unreadable(disk.list_files("symbols-").at(0), 0);
-  write_symbol(kCreatedShape, 0, 4);
-  write_batch();
+  wait_until_idle();
   disk.get_behavior().capacity_bytes = 1 << 30;
   reopen_after_power_loss();
-  disk.make_blocks_readable(disk.list_files("symbols-").at(0));
-  for (const StripeId stripe : {1, 2}) {
-    if (stage_symbol(kCreatedShape, stripe, 10 + stripe)) write_batch();
-  }
+  disk.make_blocks_readable(name);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 20, 4));
+  write_batch();
   reopen_after_power_loss();
-  EXPECT_EQ(read_symbol(kCreatedShape, 0), 4);
-  EXPECT_EQ(read_symbol(kCreatedShape, 1), 11);
+  EXPECT_EQ(read_symbol(kCreatedShape, 0), 3);
+  EXPECT_EQ(read_symbol(kCreatedShape, 20), 4);
 }
 
 TEST_F(StagedWriteTest, AFullSlotMapLeavesFurtherSymbolsToIndexPages) {
