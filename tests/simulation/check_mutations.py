@@ -20,6 +20,7 @@ SCRIPTED_TESTS = {
     "unit/server": "server_test",
     "unit/client": "client_test",
     "unit/gateway": "gateway_test",
+    "unit/storage": "storage_test",
     "simulation/scenarios": "scenarios_test",
 }
 

@@ -1,0 +1,90 @@
+# The slot map and staged folds
+
+## Problem
+
+A holder logged a delta, logged the fold's image, and rewrote an unaligned slot and an index page. `replica3` wrote 75 KB to devices for a 4 KiB row
+(limit 12) and 26 KB for a 512 B row (limit 1.5), and the default code 1,090 KB (limit 262). The aim for the store was about 1 µs per copy of a 256 B row.
+
+All figures are from 4 cores of a VM at a load average of 30 to 500, with `-O2`. Most are single runs, and CPU times varied by up to 50% with the load. Device
+bytes are from ext4 on a loop device of its own. Options without figures were rejected by reasoning.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| In place, with or without index pages | A random write dirties one or two 4 KiB blocks, so small rows stay 8 times above the limit. |
+| In place, with a checksum per sector in the log instead of the image | A replay could apply the delta to exactly the old sectors. It saves the image only: about 12.5 KB per holder of a 4 KiB row, or 800 KB. |
+| RocksDB, with or without blob files | 2.5 times the CPU time, for about the same bytes. It would also need its own digests, verification and full-disk rules. |
+| The log as the store | The only way to write a row once. The log would need segments and a garbage collector, and would keep aborted and superseded images and the protocol's records. |
+| New slots, with each log write waiting for their sync | Puts a second sync, and the reads of cold blocks, before each acknowledgement. |
+| New slots that only a checkpoint makes durable | Cheapest, but a crash would undo a fold and keep later records. A view that erases deltas would then lose a write. |
+| **New slots, synced before the log names them** | The store still holds a prefix of its changes. The deltas stay in memory for one more sync. It serves codes and replicas alike. |
+
+**No garbage collector.** Symbols have one size, so a batch can fill the free slots of the emptiest chunk, and rewrite its live ones with the same bytes. That writes as many
+blocks as moving the live symbols would, and needs no log entry and no rule for concurrent reads. The vacated slots of an imported table are reused too.
+
+**The map is in the checkpoint.** Index pages would nearly all be dirty at each checkpoint, and a journal of its own would add files that can be lost. Instead, checkpoints are at
+least four times the map's size apart, so the cost per row is constant. The price is a long log: a restart with 20 million mapped symbols took 10.7 s, and 0.6 s with 2 million.
+
+**Memory is bounded by a limit, not by paging.** A write without a read needs the old tag for the digest, and a single device read needs the slot. Both take memory per row. Beyond
+`limits.slot_map_bytes`, further symbols are written in place at the old cost. Nothing leaves the map, so on a coded pool it keeps the rows that were written first. These include the hot rows
+of that time, but not those of a later one.
+
+## Each change's own gain
+
+`store_benchmark import`, then `write`, rewrites uniformly random symbols in synced batches, and includes the log record with the new value. Per symbol:
+
+| Variant | 280 B × 2 million: µs on ext4; on tmpfs | Device bytes | 4,120 B × 200,000: µs on ext4; on tmpfs | Device bytes |
+|---|---|---|---|---|
+| Logged, with index pages (`--slot-map-bytes 0`) | 10.3; 4.2 to 4.4 | 5,810 | 33 to 34; 13 to 16 | 18,200 |
+| Logged and mapped (`--no-staging`) | 8.2; 3.8 to 4.7 | 4,770 | 30 to 31; 13 to 14 | 17,100 |
+| **Staged** | 2.4 to 3.1; 2.3 to 3.8 | 850 | 7.9 to 10.3; 8.3 to 9.2 | 9,550 |
+| RocksDB 7.8 | 7.0 to 8.3 | 1,140 | | |
+| RocksDB with blob files | 7.7 to 7.8 | 740 | 24 to 28 | 9,700 |
+| Limit: one copy | | 280 | | 4,120 |
+
+The tmpfs runs of large symbols had 400,000. Staging doubles the files: 1,270 MB instead of 620. RocksDB took 1,070 MB, and 1,700 with blob files.
+
+With ten times the symbols, a write took 4.6 to 5.5 µs on tmpfs, against 3.3 to 3.8 in the run before it. The first pass took 7.9 µs, because it reads each old tag from an index page.
+The process peaked at 530 MB, for a map that counts 335 MB.
+
+Uniform bulk puts into imported tables, per row. The earlier figures are from another day, and the write path changed in between too:
+
+| Layout and row | Before, KB | After, KB | Limit, KB |
+|---|---|---|---|
+| `replica3`, 4 KiB | 75 | 31.9 | 12 |
+| `replica3`, 512 B | 26 | 5.4 | 1.5 |
+| Default code, 4 KiB | 1,090 | 584 | 262 |
+
+These runs rewrote less than the table, so they filled new slots. The default code had only 40,000 rows, and merged 64 deltas into 49 folds. A table beyond its slot map gains only for the mapped rows.
+
+| Further change | Gain |
+|---|---|
+| A replica's fold reads nothing | A put takes no token, and an add 1 instead of 4 |
+| One mapped symbol per bucket needs no allocation, and leaves of 64 buckets instead of 256 | Servers' CPU time per step of the click model: 793 ms, then 644 to 666 |
+| Prefetches, and no clock read per symbol | Not measurable under this load |
+
+Reads of imported 2 KiB symbols from tmpfs took 2.70, 2.76 and 3.22 µs before, and 2.65, 2.86 and 3.01 after, in alternation.
+
+## What stands in the way
+
+The store takes about 2.5 µs per copy, not 1. In a profile of bulk puts and adds of 256 B rows, at 19 and 27 µs per row on three servers, folds and the storage threads take 48%:
+
+| Share of all CPU time | Step |
+|---|---|
+| 20% | Installing staged symbols: the slot map, the symbol cache, the log entry and the ledger |
+| 15% | Building and staging them |
+| 13% | The storage threads: the log, the slots and the checkpoints |
+
+No function has over 6%, and the leading ones wait for memory. A row is still written twice, and a checkpoint copies the retained deltas. An uncached read of a 4 KiB row still transfers two blocks,
+since [sector alignment was slower](symbol-store.md#direct-reads). A symbol still has a version for each of the k rows of its stripe, even those that it does not contain.
+
+## What failed
+
+- Staged symbols were admitted to the map when they were staged. A batch then exceeded the limit by thousands of entries, so the check is repeated at the installation.
+- The write buffer ignored a slot at another location than the read's, since a staged write may have moved the symbol. But a packed symbol moves too when its page is lost, and a
+  concurrent read then returned the old image. One of 13,000 seeds of the damage test found that.
+- A checkpoint's deferred bytes can belong to a free slot, and a replay would write them over its next symbol. So nothing is staged while any exist. The first test of that passed without the rule.
+- Two full-disk scenarios began to hang, and the guess was staging. The cause was admission: each of a row's primaries could exceed the holder's burst by a whole unit. The
+  checkpoint of those deltas then never fitted.
+- `ru_oublock` reported 288 KB per write of 4 KiB, probably because it counts whole folios. Only the device's counters are usable.
