@@ -62,9 +62,8 @@ def measure_training(
     cluster: batchstore.LocalCluster, id_sets: np.ndarray, options: argparse.Namespace
 ) -> Result:
     def list_nodes() -> list[Result]:
-        return run_json_command(["batchstore", "cluster", "status", "--dir", cluster.directory, "--json"])[
-            "nodes"
-        ]
+        command = ["batchstore", "cluster", "status", "--dir", cluster.directory, "--json"]
+        return list(run_json_command(command)["nodes"])
 
     process_ids = [node["pid"] for node in list_nodes()]
     context = multiprocessing.get_context("spawn")
