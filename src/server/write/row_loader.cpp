@@ -37,11 +37,10 @@ void RowLoader::start_queued_loads() {
 }
 
 void RowLoader::read_own_symbol(const Load& load) {
-  symbols_.load_symbol<ReadMode::kBeforeWrite>(
-      get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
-        const Bytes record = table == nullptr ? Bytes() : extract_record(*table, load, stored);
-        record.empty() ? queue_coded_read(load) : on_record_(load, record);
-      });
+  symbols_.load_symbol(get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
+    const Bytes record = table == nullptr ? Bytes() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, record);
+  });
 }
 
 Bytes RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) {
