@@ -14,7 +14,7 @@ from batchstore.torch._autograd import GatheredRows, create_proxy
 from batchstore.torch._lookup import PrefetchedInput, check_weights, create_handle
 from batchstore.torch._options import SaveRows, convert_flag, convert_save_rows
 from batchstore.torch._pickling import HandleHolder
-from batchstore.torch._pooling import Bags, find_bags, sum_bags
+from batchstore.torch._pooling import Bags, check_offsets, find_bags, sum_bags
 from batchstore.torch._version import is_compiling
 from batchstore.torch._weight import TableWeight, open_weight
 
@@ -288,6 +288,7 @@ class EmbeddingBag(TableModule, torch.nn.EmbeddingBag):
     def pool_rows(
         self, embedding: LocalEmbedding, offsets: torch.Tensor | None, per_sample_weights: torch.Tensor | None
     ) -> torch.Tensor:
+        check_offsets(offsets, embedding.indices.numel())
         device = embedding.rows.device
         return functional.embedding_bag(
             embedding.indices,

@@ -12,6 +12,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore import _native
+from batchstore.errors import ArgumentTypeError, InvalidArgumentError
 from batchstore.torch._version import is_compiling
 
 Indices = NDArray[np.int64]
@@ -26,6 +27,17 @@ class Bags(NamedTuple):
     bag_count: int
 
 
+def _materialize_rows(rows: torch.Tensor) -> torch.Tensor:
+    """Returns a matrix on the CPU whose memory has the values of `rows`, each row contiguous.
+
+    DLPack ignores a lazy negation, and exports a null pointer for a lazy zero tensor or a wrapper subclass.
+    """
+    rows = rows.detach()
+    if type(rows) is torch.Tensor and rows.stride(1) == 1 and not (rows.is_neg() or rows._is_zerotensor()):
+        return rows
+    return torch.empty(rows.shape, dtype=rows.dtype, device="cpu").copy_(rows)
+
+
 class _BagSums(torch.autograd.Function):
     """The gradient of each matrix is such a sum too, with the sources and targets exchanged."""
 
@@ -35,8 +47,7 @@ class _BagSums(torch.autograd.Function):
         ctx.widths = [rows.shape[1] for rows in matrices]
         sums = matrices[0].new_empty(parts[0].bag_count, sum(ctx.widths))
         for part, rows, columns in zip(parts, matrices, sums.split(ctx.widths, 1), strict=True):
-            source = rows.detach() if rows.stride(1) == 1 else rows.detach().contiguous()
-            _native.sum_rows(source, part.sources, columns, part.targets)
+            _native.sum_rows(_materialize_rows(rows), part.sources, columns, part.targets)
         return sums
 
     @staticmethod
@@ -58,6 +69,21 @@ def sum_bags(parts: Sequence[Bags]) -> torch.Tensor:
     return sums
 
 
+def check_offsets(offsets: torch.Tensor | None, id_count: int) -> None:
+    """torch checks only the first and last offsets, and can crash on others. Values on a GPU are not read."""
+    if offsets is None or is_compiling():
+        return
+    if offsets.is_floating_point():
+        raise ArgumentTypeError(f"offsets has dtype {offsets.dtype}; expected integers")
+    if offsets.is_cpu and offsets.dim() == 1:
+        bounds = np.append(offsets.numpy(), id_count)
+        if bounds[0] != 0 or (bounds[1:] < bounds[:-1]).any():
+            raise InvalidArgumentError(
+                f"offsets is {bounds[:-1]}; expected values that start at 0, never decrease, "
+                f"and do not exceed the id count {id_count}"
+            )
+
+
 def find_bags(
     rows: torch.Tensor, indices: torch.Tensor, offsets: torch.Tensor | None, has_last_offset: bool
 ) -> Bags | None:
@@ -67,11 +93,12 @@ def find_bags(
     if offsets is None and indices.dim() == 2:
         bounds = np.arange(len(indices) + 1) * indices.shape[1]
     elif offsets is not None and indices.dim() == offsets.dim() == 1:
-        bounds = offsets.to("cpu", torch.int64).numpy()
+        check_offsets(offsets := offsets.cpu(), len(indices))
+        bounds = offsets.long().numpy()
         bounds = bounds if has_last_offset else np.append(bounds, len(indices))
     else:
         return None
     sizes = bounds[1:] - bounds[:-1]
-    if not len(sizes) or bounds[0] != 0 or bounds[-1] != indices.numel() or sizes.min() < 0:
+    if not len(sizes) or bounds[-1] != indices.numel():
         return None
     return Bags(rows, indices.numpy().ravel(), np.arange(len(sizes)).repeat(sizes), len(sizes))

@@ -1,5 +1,6 @@
 """batchstore.torch against torch.nn."""
 
+import itertools
 import pickle
 import re
 import subprocess
@@ -83,6 +84,32 @@ def test_bag_has_the_first_and_second_derivatives_of_torch(table, ids, offsets, 
 def test_bag_refuses_the_offsets_that_torch_refuses(table, ids, offsets):
     with pytest.raises((ValueError, RuntimeError), match="offsets"):
         EmbeddingBag(table, "sum", freeze=False)(ids, offsets and torch.tensor(offsets))
+
+
+@pytest.mark.parametrize("offsets", [[0, 2**63 - 1, -2], [0, -(10**9), 9], [0, 4, 2, 9], [], [0, 1.5, 9]])
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+def test_bag_refuses_offsets_that_crash_torch_or_have_no_meaning(table, offsets, mode):
+    offsets = torch.tensor(offsets, dtype=None if offsets else torch.int64)
+    for freeze, include_last_offset in itertools.product([False, True], repeat=2):
+        module = EmbeddingBag(table, mode, include_last_offset=include_last_offset, freeze=freeze)
+        with pytest.raises(batchstore.Error, match="offsets"):
+            module(IDS.flatten(), offsets)
+
+
+@pytest.mark.parametrize(
+    "run_backward",
+    [
+        lambda output: output.sgn().sum().backward(),
+        lambda output: output.backward(output.detach()._neg_view()),
+    ],
+    ids=["zero_tensor", "negative_view"],
+)
+def test_bag_accepts_a_gradient_whose_memory_does_not_have_its_values(table, run_backward):
+    reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), freeze=False, mode="sum")
+    module = EmbeddingBag(table, "sum", freeze=False)
+    for each in (module, reference):
+        run_backward(each(IDS))
+    assert_close(module.weight.grad.to_dense(), reference.weight.grad)
 
 
 def test_per_sample_weights_and_last_offset_match_torch(table):
