@@ -52,7 +52,7 @@ def _copy_to_device(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
 
 def _find_distinct_ids(input: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
     """Returns them on the CPU, and `input` as indices into them."""
-    if input.is_cuda:
+    if not input.is_cpu:
         ids, indices = torch.unique(input, return_inverse=True)
         return ids.cpu(), indices  # This waits for `indices` too, so that any stream can use them.
     id_array, index_array = np.unique(input.numpy(), return_inverse=True)  # Twice as fast as torch's.
