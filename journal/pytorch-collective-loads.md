@@ -27,5 +27,13 @@ A rank that times out withdraws its vote by compare-and-set. If the first rank h
 
 ## Cost
 
-A load on rank 0 alone before `DistributedDataParallel` now needs `declare_load_group(False)`, and so do independent trainers that share a process group.
+A load on rank 0 alone that a barrier follows now needs `declare_load_group(False)`, and so do independent trainers that share a process group.
 The histories, a late rank's copy of skipped loads, the count of collectives and two barriers in the wrapper's constructor are gone. Lookups and steps no longer call any of this code.
+
+## What a test of failures changed
+
+- `if rank == 0: load`, followed by `DistributedDataParallel`, is torch's usual way to initialize replicas. It blocked for the group's timeout, and the other ranks then failed first, with Gloo's error.
+  A rank that is about to receive rank 0's state reads nothing, so it now votes `joined` until all ranks do. That costs each constructor one rendezvous, in which a dead rank shows only as a timeout.
+  A key that marks the constructor, without a wait, would outlive a killed rank. A barrier of the program is not visible in the store, so that variant still needs the declaration.
+- A timeout after the first write raised the error that otherwise means that nothing was written. It is now `OutcomeUnknownError`.
+- The slow rank's last vote then met the others' repetition, which failed with "different values". They now vote again.

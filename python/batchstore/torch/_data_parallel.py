@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import inspect
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -13,7 +14,8 @@ from torch.nn.parallel.distributed import _find_tensors
 
 from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._distributed import UNTIL_STEP, average_gradients, get_parallel_model
-from batchstore.torch._version import call_after_backward, disable_compilation, get_backward_id
+from batchstore.torch._load_group import join_loads
+from batchstore.torch._version import call_after_backward, count_ranks, disable_compilation, get_backward_id
 from batchstore.torch._weight import TableWeight
 
 _IGNORED_NAMES = "_ddp_params_and_buffers_to_ignore"  # The attribute by which a module declares them.
@@ -180,6 +182,9 @@ def _wrap_constructor() -> None:
         if not (weights := _find_weights(module)):
             construct_model(self, module, *arguments, **options)
             return
+        values = inspect.signature(construct_model).bind(self, module, *arguments, **options).arguments
+        if count_ranks() > 1 and values.get("init_sync", True) and values.get("device_mesh") is None:
+            join_loads(values.get("process_group"))
         ignored_names = set(getattr(module, _IGNORED_NAMES, ()))
         dense_parameters = _list_reduced_parameters(module, ignored_names)
         with _hide_weights(module, ignored_names), _provide_reducer_parameter(module, ignored_names):
@@ -221,6 +226,8 @@ def _wrap_state_broadcast() -> None:
     ) -> None:
         if weights := _find_weights(module):
             params_and_buffers_to_ignore = {*params_and_buffers_to_ignore, *weights}
+            if src == 0:
+                join_loads(process_group)
         broadcast_state(
             module,
             process_group,

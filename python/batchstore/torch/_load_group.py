@@ -1,6 +1,7 @@
 """A load is a collective of a declared process group.
 
-Invariant: a rank writes only while all ranks of the group are inside a load of the same values.
+Invariant: a rank writes only while all ranks of the group are inside a load of the same values, or
+wait for the first rank's state in join_loads.
 The ranks meet in the default group's store. A collective of torch would pair with an unrelated one of a rank
 that does not load, and would need the device of its backend.
 """
@@ -24,6 +25,8 @@ from batchstore.torch._version import count_ranks
 
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.001, 0.1
 _WARNING_SECONDS = 10
+_JOINED = "joined "  # With its rank, the vote of a rank in join_loads.
+_WRITTEN, _FAILED = "written", "failed"  # The votes that end a load.
 _LOAD_RULE = (
     "The ranks share the table, so all must load the same values in the same order. "
     "If only some use it, declare them with batchstore.torch.declare_load_group."
@@ -60,11 +63,11 @@ class _Rendezvous:
     which a timeout would desynchronize, or on the keys that torchrun's store keeps from killed ranks.
     """
 
-    def __init__(self, default_store: Any, ranks: list[int], obstacle: str) -> None:
+    def __init__(self, default_store: Any, ranks: list[int], obstacle: str, warns: bool = True) -> None:
         self._store = distributed.PrefixStore(f"batchstore/{zlib.crc32(repr(ranks).encode())}", default_store)
         self._ranks, self._obstacle = ranks, obstacle
         self._call_id, self._start_time = secrets.token_hex(8), time.monotonic()
-        self._timeout_seconds, self._has_warned = self._store.timeout.total_seconds(), False
+        self._timeout_seconds, self._warns = self._store.timeout.total_seconds(), warns
 
     def _publish_message(self, key: str, message: object) -> None:
         self._store.set(key, json.dumps(message))
@@ -83,8 +86,8 @@ class _Rendezvous:
         elapsed_seconds, obstacle = time.monotonic() - self._start_time, f"rank {rank} {self._obstacle}"
         if elapsed_seconds > self._timeout_seconds:
             raise UnsupportedOperationError(f"timeout after {self._timeout_seconds:g} s: {obstacle}")
-        if elapsed_seconds > _WARNING_SECONDS and not self._has_warned:
-            self._has_warned = True
+        if elapsed_seconds > _WARNING_SECONDS and self._warns:
+            self._warns = False
             warnings.warn(f"waiting up to {self._timeout_seconds:g} s: {obstacle}", RuntimeWarning, 2)
         time.sleep(min(_MIN_POLL_SECONDS + elapsed_seconds / 10, _MAX_POLL_SECONDS))
 
@@ -163,21 +166,49 @@ def run_load(
             write_share(0, 1)
         return is_needed
     store, obstacle = _find_default_store(), f"does not load the same values into {target}. {_LOAD_RULE}"
-    prefix = "needed " if is_needed else "optional "
-    votes = _Rendezvous(store, ranks, obstacle).gather_values(prefix + describe_values())
+    own_vote, votes = ("needed " if is_needed else "optional ") + describe_values(), [_FAILED]
+    while _WRITTEN in votes or _FAILED in votes:  # A slow rank was still in a load that has timed out.
+        votes = _Rendezvous(store, ranks, obstacle).gather_values(own_vote)
+    joined_votes = {vote for vote in votes if vote.startswith(_JOINED)}
+    writers = [rank for rank in ranks if f"{_JOINED}{rank}" not in joined_votes]
+    votes = [vote for vote in votes if vote not in joined_votes]
     if all(vote.startswith("optional ") for vote in votes):
         return False
+    if writers[0] != ranks[0]:
+        raise UnsupportedOperationError(
+            f"rank {ranks[0]} does not load {target}, so none wrote them: "
+            f"replicas would get those of rank {ranks[0]}. {_LOAD_RULE}"
+        )
     if len({vote.partition(" ")[2] for vote in votes}) > 1:
         raise UnsupportedOperationError(
             f"the ranks load different values, so none wrote {target}. {_LOAD_RULE}"
         )
-    outcome = "failed"
     try:
-        write_share(ranks.index(distributed.get_rank()), len(ranks))
-        outcome = "written"
-    finally:
-        rendezvous = _Rendezvous(store, ranks, f"has not finished its load into {target}")
-        outcomes = rendezvous.gather_values(outcome)
-    if outcomes != ["written"]:
-        raise OutcomeUnknownError(f"another rank failed to load its share of {target}; repeat the load")
+        write_share(writers.index(distributed.get_rank()), len(writers))
+    except BaseException:
+        with contextlib.suppress(OutcomeUnknownError):
+            _finish_load(store, ranks, target, _FAILED, joined_votes)
+        raise
+    _finish_load(store, ranks, target, _WRITTEN, joined_votes)
     return True
+
+
+def _finish_load(store: Any, ranks: list[int], target: str, outcome: str, joined_votes: set[str]) -> None:
+    """Raises OutcomeUnknownError unless all ranks have written their shares."""
+    consequence = f"{target} may be partly written, so repeat the load"
+    try:
+        votes = _Rendezvous(store, ranks, f"has not finished its load into {target}").gather_values(outcome)
+    except RuntimeError as error:  # A timeout, or the exit of the process that hosts the store.
+        raise OutcomeUnknownError(f"{error}; {consequence}") from error
+    if set(votes) - joined_votes != {_WRITTEN}:
+        raise OutcomeUnknownError(f"another rank failed to load its share; {consequence}")
+
+
+def join_loads(process_group: Any) -> None:
+    """Precedes a broadcast of the first rank's state. Lets that rank load until all ranks have called it."""
+    ranks = sorted(distributed.get_process_group_ranks(process_group or distributed.group.WORLD))
+    obstacle, has_load = "neither loads nor broadcasts the state of its module", len(ranks) > 1
+    while has_load:
+        rendezvous = _Rendezvous(_find_default_store(), ranks, obstacle, warns=False)
+        votes = rendezvous.gather_values(f"{_JOINED}{distributed.get_rank()}")
+        has_load = not all(vote.startswith(_JOINED) for vote in votes)

@@ -91,6 +91,8 @@ def check_initial_load_on_one_rank(rank, table):
     if rank == 0:
         expect_timeout(load_value, module, 3)
         assert not table.get(ALL_IDS).any()
+    distributed.barrier()
+    if rank == 0:
         with declare_load_group(False):
             load_value(module, 4)
             load_value(module, 5)
@@ -99,6 +101,53 @@ def check_initial_load_on_one_rank(rank, table):
     load_value(module, 4)
     step_all_rows(model, SparseSGD(module, lr=1))
     assert module(ALL_IDS).eq(3).all()
+
+
+def check_load_before_the_state_broadcast(rank, table):
+    """The other ranks get the rows of rank 0, as they would get its local weight."""
+    module, group = Embedding(table, freeze=False), distributed.new_group([1, 2])
+    get_store().set_timeout(datetime.timedelta(seconds=30))
+    for loading_ranks in ([0], [0, 2], [0, 1, 2]):
+        for value in (-1, len(loading_ranks)) if rank in loading_ranks else ():
+            load_value(module, value)
+        DistributedDataParallel(module)
+        assert module(ALL_IDS).eq(len(loading_ranks)).all()
+    if rank == 1:
+        with pytest.raises(UnsupportedOperationError, match="would get those of rank 0"):
+            load_value(module, 4)
+    DistributedDataParallel(module)
+    assert module(ALL_IDS).eq(3).all()
+    if rank == 0:
+        load_value(module, 5)
+    distributed.utils._sync_module_states(module, distributed.group.WORLD, 2**20, 0, set())
+    assert module(ALL_IDS).eq(5).all()
+    distributed.barrier()
+    if rank == 1:
+        with declare_load_group(group):
+            load_value(module, 6)
+    if rank:
+        DistributedDataParallel(module, process_group=group)
+        assert module(ALL_IDS).eq(6).all()
+    get_store().set_timeout(datetime.timedelta(seconds=300))
+
+
+def check_repetition_after_a_slow_share(rank, table):
+    """Rank 1 is still writing when the others time out and repeat the load."""
+    module, put_rows = Embedding(table, freeze=False), Table.put
+
+    def delay_put(*arguments):
+        if rank == 1:
+            get_store().wait(["has_raised/0", "has_raised/2"])
+        else:
+            get_store().set_timeout(datetime.timedelta(seconds=0.5))
+        put_rows(*arguments)
+
+    with mock.patch.object(Table, "put", delay_put), pytest.raises(OutcomeUnknownError):
+        load_value(module, 1)
+    get_store().set_timeout(datetime.timedelta(seconds=300))
+    get_store().set(f"has_raised/{rank}", "1")
+    load_value(module, 2)
+    assert module(ALL_IDS).eq(2).all()
 
 
 def check_late_start(rank, table):
@@ -151,8 +200,10 @@ def check_random_loads(rank, table):
             if action != "omit":
                 load_value(module, value + 0.5 * (action == "differ"))
                 outcome = "loaded"
-        except UnsupportedOperationError as error:
-            outcome = "unknown" if "has not finished" in str(error) else outcome
+        except OutcomeUnknownError:
+            outcome = "unknown"
+        except UnsupportedOperationError:
+            outcome = "refused"
         rows, outcomes = module(ALL_IDS), [None] * 3
         distributed.all_gather_object(outcomes, outcome)
         if outcome == "refused":
@@ -320,6 +371,8 @@ CHECKS = [
     check_slow_reader,
     check_different_loads,
     check_initial_load_on_one_rank,
+    check_load_before_the_state_broadcast,
+    check_repetition_after_a_slow_share,
     check_late_start,
     check_repeated_load_after_a_put,
     check_random_loads,
