@@ -21,6 +21,10 @@ That is 1.6 ms each, two thirds of it on the server. At the start of the full lo
 
 **Wrong guess:** that frames could be lost silently when a path stops carrying UDP, because hedges would cover them. 2 of 600 seeds timed out. The connection now fails, and its successor starts with TCP.
 
+**Wrong guess:** that a client's own unanswered probes reveal every broken path. When a path began to drop only a server's large packets, requests, probes and acknowledgements passed,
+and lookups timed out after 8 s; over TCP the slowest took 0.25 s. It now takes 1 to 2.5 s. The receiver now counts the peer's probes without data in between. Only a probe that echoes the answer to the
+previous one counts, since a paused client finds many in its socket. A reset by the sender was rejected, because a congested queue also drops large packets first.
+
 ## Results
 
 49 servers and all clients on 4 cores of a machine with a load average of 30 to 70, builds with -O2 and no LTO, lookups of 4,096 ids of 2 KiB. Each figure is one run of 3 or 4 s, so only large differences count.

@@ -41,7 +41,8 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     virtual void on_handshake_packet(DatagramSocket& socket, const IpAddress& source,
                                      const HandshakeHeader& header, Bytes packet) = 0;
     virtual void on_session_lost(ConnectionId id, const absl::Status& cause) = 0;
-    // The session's stream has had no acknowledgement for TcpOptions::stall_timeout, or has one again.
+    // The session's stream has had no acknowledgement for TcpOptions::stall_timeout or receives only probes,
+    // or it makes progress again.
     virtual void on_stall_change(ConnectionId /*id*/, bool /*is_stalled*/) {}
   };
 

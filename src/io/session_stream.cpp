@@ -214,8 +214,9 @@ void SessionStream::handle_timeout() {
 
 // The first probe must have had its timeout too.
 bool SessionStream::is_stalled() const {
-  return protocol_.sender.get_probe_count() > 1 &&
-         protocol_.sender.get_stall_duration() >= shared_.options_.stall_timeout;
+  return protocol_.is_input_stalled() ||
+         (protocol_.sender.get_probe_count() > 1 &&
+          protocol_.sender.get_stall_duration() >= shared_.options_.stall_timeout);
 }
 
 void SessionStream::update_stall() {

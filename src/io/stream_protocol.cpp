@@ -25,9 +25,19 @@ bool StreamProtocol::receive_packet(Duration now, uint64_t counter, Bytes packet
   if (!wire::consume_value(packet, header) ||
       !sender.receive_acknowledgement(now, header, header.sequence == 0 ? packet : Bytes()))
     return false;
+  count_probe_round(header);
   receiver.receive_packet(now, counter, header, packet, on_data);
   if (receiver.has_gap()) sender.record_loss(now);
   return true;
+}
+
+void StreamProtocol::count_probe_round(const StreamHeader& header) {
+  if (header.sequence != 0) {
+    probe_round_count_ = 0;
+  } else if (header.requests_acknowledgement && header.echoed_counter >= answer_counter_) {
+    ++probe_round_count_;
+    answer_counter_ = sender.get_counter() + 1;
+  }
 }
 
 }  // namespace batchstore

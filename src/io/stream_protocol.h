@@ -27,9 +27,22 @@ class StreamProtocol {
   Duration get_deadline() const {
     return std::min(sender.get_probe_time(), receiver.get_acknowledgement_time());
   }
+  // Returns whether the peer's probes and their answers arrive, but its retransmissions do not, as on a path
+  // whose MTU has decreased.
+  bool is_input_stalled() const { return probe_round_count_ >= kStalledProbeRoundCount; }
 
   StreamSender sender;
   StreamReceiver receiver;
+
+ private:
+  static constexpr uint32_t kStalledProbeRoundCount = 4;  // A first probe, and three lost retransmissions.
+
+  void count_probe_round(const StreamHeader& header);
+
+  // The peer's probes since its last data, without those that it sent before the previous one's answer
+  // arrived.
+  uint32_t probe_round_count_ = 0;
+  uint64_t answer_counter_ = 0;  // Of the first packet that this end sends after the last counted probe.
 };
 
 }  // namespace batchstore

@@ -14,16 +14,17 @@ void StreamReceiver::receive_packet(Duration now, uint64_t counter, const Stream
   if (header.sequence < expected_sequence_) return;
   if (header.sequence > expected_sequence_) {
     if (header.sequence - expected_sequence_ < kMaxStreamWindowPackets &&
-        early_bytes_ + data.size() <= kMaxWindowBytes &&
+        early_bytes_ + get_window_cost(data.size()) <= kMaxWindowBytes &&
         early_packets_.try_emplace(header.sequence, data.begin(), data.end()).second)
-      early_bytes_ += data.size();
+      early_bytes_ += get_window_cost(data.size());
     return;
   }
   // An acknowledgement from inside `on_data` must cover all packets that it is about to get.
   std::vector<Buffer> following_packets;
   for (++expected_sequence_; has_gap() && early_packets_.begin()->first == expected_sequence_;
        ++expected_sequence_) {
-    early_bytes_ -= following_packets.emplace_back(std::move(early_packets_.begin()->second)).size();
+    early_bytes_ -= get_window_cost(early_packets_.begin()->second.size());
+    following_packets.push_back(std::move(early_packets_.begin()->second));
     early_packets_.erase(early_packets_.begin());
   }
   on_data(data);

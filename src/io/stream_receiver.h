@@ -33,7 +33,7 @@ class StreamReceiver {
   uint64_t expected_sequence_ = 1;
   uint64_t highest_counter_ = 0;
   absl::btree_map<uint64_t, Buffer> early_packets_;  // By sequence.
-  size_t early_bytes_ = 0;
+  size_t early_bytes_ = 0;                           // In units of get_window_cost.
   size_t unacknowledged_bytes_ = 0;
   Duration acknowledgement_time_ = Duration::max();
 };

@@ -4,10 +4,11 @@ import ctypes
 import os
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
+from bench_load import run_load
 from fault_run import FaultRun
 from support.local_cluster import wait_until
 
@@ -97,4 +98,13 @@ def test_lost_datagrams_fail_no_call(run: FaultRun) -> None:
     with drop_packets("meta l4proto udp numgen random mod 5 == 0"):
         for _ in range(5):
             run.recorder.wait_for_progress()
+    run.check_promises()
+
+
+def test_lookups_continue_if_the_path_stops_carrying_large_reply_packets(run: FaultRun) -> None:
+    """Requests, probes and acknowledgements still pass, so the client's own packets are never late."""
+    ports = ", ".join(node["address"].rsplit(":", 1)[1] for node in run.cluster.list_nodes(role="server"))
+    with ExitStack() as packet_filter, run_load(run.cluster, timeout_seconds=30, batch_size=1024) as load:
+        packet_filter.enter_context(drop_packets(f"udp sport {{ {ports} }} udp length > 1000"))
+    assert load.report["failed_batches"] == 0, load.report["first_error"]
     run.check_promises()

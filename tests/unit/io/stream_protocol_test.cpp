@@ -27,6 +27,7 @@ struct PathOptions {
   // All packets towards the ends with even indexes pass one link.
   Duration time_per_byte{};
   size_t queue_bytes = 0;
+  size_t max_delivered_bytes = SIZE_MAX;  // Larger packets are dropped.
 };
 
 // Connects each end 2i with the end 2i + 1, in virtual time.
@@ -93,6 +94,7 @@ class StreamWorld {
       if (uint64_t sequence = 0;
           wire::decode(Bytes(packet).first(sizeof sequence), sequence) && sequence != 0)
         end.data_bytes += sent.size - StreamHeader::kEncodedBytes;
+      if (packet.size() > options.max_delivered_bytes) continue;
       Duration time = now;
       if (index % 2 == 1 && options.queue_bytes != 0) {
         if (link_free_time_ > now + options.time_per_byte * static_cast<int64_t>(options.queue_bytes))
@@ -185,6 +187,44 @@ TEST(StreamProtocol, FillsACongestedLinkWithFewRetransmissions) {
     // The first lookup has no round trip yet from which to derive a short probe timeout.
     EXPECT_LT(world.last_delivery_time - start_time, milliseconds(lookup_count == 1 ? 60 : 20));
   }
+}
+
+TEST(StreamProtocol, TheReceiverDetectsAPathThatDeliversOnlySmallPackets) {
+  StreamWorld world(1, {});
+  world.append_bytes(1, 100'000);
+  ASSERT_TRUE(world.run_until(world.now + seconds(1)));
+  world.options.max_delivered_bytes = 1000;
+  world.append_bytes(1, 100'000);
+  world.run_until(world.now + milliseconds(500));
+  EXPECT_TRUE(world.ends[0].protocol.is_input_stalled());
+  EXPECT_FALSE(world.ends[1].protocol.is_input_stalled());
+  world.options.max_delivered_bytes = SIZE_MAX;
+  ASSERT_TRUE(world.run_until(world.now + seconds(5)));
+  EXPECT_FALSE(world.ends[0].protocol.is_input_stalled());
+}
+
+TEST(StreamProtocol, ProbesThatQueuedAtAPausedReceiverAreNoStall) {
+  StreamWorld world(1, {});
+  world.ends[0].resume_time = world.now + seconds(5);
+  world.append_bytes(1, 5000);
+  ASSERT_TRUE(world.run_until(world.now + seconds(6)));
+  ASSERT_GT(world.ends[1].packet_count, 8);
+  EXPECT_FALSE(world.ends[0].protocol.is_input_stalled());
+}
+
+// The memory limit of a node's sessions is based on get_retained_bytes.
+TEST(StreamProtocol, CountsTheMemoryOfEmptyPacketsBehindAGap) {
+  constexpr uint64_t kPacketCount = 2000;
+  RoundTripEstimator round_trip;
+  StreamProtocol protocol(kPacketBytes, round_trip);
+  const auto receive_packet = [&](uint64_t sequence) {
+    return protocol.receive_packet({}, sequence, wire::encode(StreamHeader{.sequence = sequence}),
+                                   [](Bytes) {});
+  };
+  for (uint64_t index = 0; index < kPacketCount; ++index) ASSERT_TRUE(receive_packet(index + 2));
+  EXPECT_GE(protocol.receiver.get_retained_bytes(), kPacketCount * (sizeof(uint64_t) + sizeof(Buffer)));
+  ASSERT_TRUE(receive_packet(1));
+  EXPECT_EQ(protocol.receiver.get_retained_bytes(), 0);
 }
 
 TEST(StreamProtocol, RefusesATruncatedPacketAndAnAcknowledgementOfNothing) {
