@@ -43,8 +43,10 @@ ImportPartReply ImportRegistry::register_part(ConnectionId connection, const Imp
     return {.code = ReplyCode::kInvalidArgument, .cause = part->second.conflict};
   }
   if (request.table.id != 0 && request.table.id < catalog.next_table_id) {
-    const auto table = std::ranges::find(catalog.tables, request.table.id, &TableSpec::id);
-    if (table == catalog.tables.end()) {
+    const TableSpec* table = catalog.find_table(request.table.id);
+    if (table == nullptr)
+      table = find_current_entry(catalog.tables, request.table.get_origin_id());  // Migrated.
+    if (table == nullptr) {
       return {.code = ReplyCode::kUnknownTable,
               .cause = "it was dropped after a part failed or disconnected, or another import replaced it"};
     }

@@ -264,7 +264,8 @@ void CatalogCall::handle_completion(Catalog catalog) {
   phase_ = Phase::kSubmitting;
   const std::vector<uint64_t> ids = list_awaited_tables(request_.command);
   const auto exists = [&](uint64_t id) {
-    return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0;
+    return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0 ||
+           find_current_entry(catalog.tables, id) != nullptr;
   };
   if (is_any_of<RestoreSnapshots, SealMigration>(request_.command) || std::ranges::all_of(ids, exists)) {
     if (!ids.empty()) reply_.catalog = std::move(catalog);
@@ -304,6 +305,7 @@ bool CatalogCall::handle_refusal(const CatalogReply& reply) {
       last_failure_ = {ErrorCode::kBusy,
                        reply.cause.empty() ? "another call changed the table" : reply.cause};
       prepare_new_request();
+      phase_ = Phase::kReadingBase;  // An idempotent command needs it too, to follow a migration.
       return true;
     case ReplyCode::kHistoryTooShort:
       last_failure_ = {ErrorCode::kBusy,

@@ -99,8 +99,9 @@ void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
     return reply.get_status().code == ErrorCode::kNotFound ? finish(reply.get_status())
                                                            : abort(reply.get_status());
   phase_ = Phase::kEnded;
-  const TableSpec* table = reply->catalog.find_table(spec_.id);
-  if (table == nullptr || !is_same_table(*table, spec_)) {
+  // The table may have migrated since its publication.
+  const TableSpec* table = find_current_entry(reply->catalog.tables, spec_.get_origin_id());
+  if (table == nullptr) {
     return finish({ErrorCode::kUnavailable,
                    fmt::format("the import of table '{}' was abandoned, because it did not become durable in "
                                "every group in time",
