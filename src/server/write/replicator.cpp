@@ -45,6 +45,10 @@ uint64_t Replicator::get_available_bytes() const {
 }
 
 bool Replicator::can_write(const RowKey& row) const {
+  // A table that has moved only answers from the history, which needs no space.
+  const TableEntry* table = context_.state.get_tables().find_table(row.table);
+  if (table != nullptr && table->spec.has_moved())
+    return context_.session.is_serving() && has_all_commits(row);
   return context_.session.get_admission().accepts_writes && get_available_bytes() > 0 &&
          !paused_tables_.contains(row.table) && has_all_commits(row);
 }

@@ -66,6 +66,8 @@ ReplyCode check_row(const ServerContext& context, const RowKey& key) {
   const TableEntry* table = state.get_tables().find_visible_table(key.table);
   if (table == nullptr) return state.get_tables().get_missing_table_code(key.table);
   if (!context.is_own_stripe(*table, key.stripe) || !state.is_primary(key)) return ReplyCode::kNotPrimary;
+  // A table that has moved stores no write, so no holder can keep it from sending its writers on.
+  if (table->spec.has_moved()) return ReplyCode::kOk;
   const PositionSet holders = state.get_tables().get_holders(key);
   if (holders.intersects(context.session.get_admission().full_disks)) return ReplyCode::kDiskFull;
   return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
