@@ -90,6 +90,14 @@ void CallRegistry::abort_table_calls(uint64_t table_creation_id, const Status& c
   }
 }
 
+void CallRegistry::refuse_table_calls(uint64_t table_creation_id, const Status& cause) {
+  for (Call* call : list_calls()) {
+    if (std::ranges::count(call->table_creation_ids_, table_creation_id) != 0 &&
+        call->get_abort_status(cause).code != ErrorCode::kOutcomeUnknown)
+      call->abort(cause);
+  }
+}
+
 void CallRegistry::notify_group_change() {
   for (Call* call : list_calls()) {
     if (!call->is_finished()) call->check_readiness_ ? start_if_ready(*call) : call->on_group_change();

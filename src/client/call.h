@@ -83,6 +83,8 @@ class CallRegistry {
   void cancel_call(CallId id);
   void abort_all_calls(const Status& cause);
   void abort_table_calls(uint64_t table_creation_id, const Status& cause);
+  // Like abort_table_calls, but spares the calls whose outcome would then be unknown.
+  void refuse_table_calls(uint64_t table_creation_id, const Status& cause);
   void notify_group_change();
   // Records why a connection failed although its node may be healthy. The calls that are in progress name
   // `cause` first if they fail for a lack of replies.

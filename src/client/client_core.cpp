@@ -66,6 +66,7 @@ struct ClientCore::State {
     std::shared_ptr<const client::TableContext> widest_table = used_tables.front();
     for (const auto& table : used_tables) {
       if (precondition.ok()) precondition = tables.check_groups_exist(*table);
+      if (precondition.ok()) precondition = tables.check_not_moved(*table);
       if (precondition.ok()) tables.refresh_table(*table);
       creation_ids.push_back(table->spec.creation_id);
       if (table->group_count > widest_table->group_count) widest_table = table;

@@ -9,6 +9,9 @@
 namespace batchstore::client {
 namespace {
 
+// A group must lack a leader in two consecutive checks, so a takeover causes no list.
+constexpr Duration kOutageCheckInterval = std::chrono::milliseconds(500);
+
 Status make_missing_table_error() {
   return {ErrorCode::kNotFound,
           "the table does not exist: it was dropped, or the cluster was restored from an earlier copy"};
@@ -17,7 +20,9 @@ Status make_missing_table_error() {
 }  // namespace
 
 TableRegistry::TableRegistry(ClientContext& context, const GroupClients& groups)
-    : context_(context), groups_(groups) {
+    : context_(context),
+      groups_(groups),
+      outage_timer_(context.runtime.create_timer([this] { check_outages(); })) {
   context.topology.set_request_handler([this] { refresh_views(); });
 }
 
@@ -46,6 +51,64 @@ void TableRegistry::refresh_table(const TableContext& table) {
   // It returns if the cluster restarts with a later copy.
   if (missing_creation_ids_.erase(table.spec.creation_id) != 0) mark_missing_tables({table.spec.creation_id});
   if (!check_groups(table).ok()) refresh_views();
+  schedule_outage_check();
+}
+
+void TableRegistry::schedule_outage_check() {
+  // A server reads the entry that its own group has.
+  if (groups_.size() > 1 && !outage_timer_->is_set() && context_.links.network.get_role() != Role::kNode)
+    outage_timer_->set_deadline(context_.runtime.get_time() + kOutageCheckInterval);
+}
+
+void TableRegistry::check_outages() {
+  bool needs_list = false;
+  for (GroupId group = 0; group < groups_.size(); ++group) {
+    if (groups_[group]->get_leader().check_leader().ok()) {
+      outages_.erase(group);
+      continue;
+    }
+    const auto [outage, is_new] = outages_.try_emplace(group, Outage::kSuspected);
+    if (is_new || outage->second == Outage::kListed || is_listing_outage_) continue;
+    outage->second = Outage::kLasting;
+    needs_list = true;
+  }
+  if (context_.calls.has_calls()) schedule_outage_check();
+  if (!needs_list) return;
+  is_listing_outage_ = true;
+  context_.calls.start_call(
+      std::make_unique<CatalogCall>(
+          context_, groups_, ListTables{},
+          [this](const Result<CatalogReply>& reply) { handle_outage_catalog(reply); }),
+      context_.runtime.get_time() + std::max(context_.options.timeout, 2 * kOutageCheckInterval));
+}
+
+void TableRegistry::handle_outage_catalog(const Result<CatalogReply>& reply) {
+  is_listing_outage_ = false;
+  if (!reply.ok()) return;
+  for (auto& [group, outage] : outages_) {
+    if (outage == Outage::kLasting) outage = Outage::kListed;
+  }
+  migrated_tables_ = reply->catalog.tables;
+  std::erase_if(migrated_tables_, [](const TableSpec& table) { return table.origin_id == 0; });
+  std::map<uint64_t, Status> errors;  // The order of a hash map would make simulations irreproducible.
+  for (const auto& [key, table] : tables_) {
+    if (Status status = check_not_moved(*table); !status.ok()) errors.emplace(key.second, std::move(status));
+  }
+  for (const auto& [creation_id, error] : errors) context_.calls.refuse_table_calls(creation_id, error);
+}
+
+Status TableRegistry::check_not_moved(const TableContext& table) {
+  if (outages_.empty()) return {};
+  const TableSpec* entry = find_current_entry(migrated_tables_, table.spec.get_origin_id());
+  if (entry == nullptr || entry->id <= table.spec.id) return {};
+  for (const auto& [group, outage] : outages_) {
+    if (outage != Outage::kListed || !std::ranges::binary_search(table.groups, group)) continue;
+    // The group may return with a cold copy from before the migration.
+    groups_[group]->get_leader().refresh_view();
+    schedule_outage_check();
+    return {ErrorCode::kNotFound, fmt::format("table '{}' has left group {}", table.spec.name, group)};
+  }
+  return {};
 }
 
 Status TableRegistry::check_groups_exist(const TableContext& table) const {

@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
 #include "client/group_client.h"
 
 namespace batchstore::client {
@@ -11,6 +13,9 @@ namespace batchstore::client {
 // A group takes a table that its catalog has yet to reach for one that is about to appear. After a restore of
 // the cluster from an earlier copy it never will, so the registry looks such a table up when a new leader is
 // behind it, and every table once a group has restarted.
+//
+// A group that is down cannot refuse the calls on a table that has migrated away from it, so the registry
+// lists the catalog once per outage. No table leaves a group meanwhile.
 class TableRegistry {
  public:
   TableRegistry(ClientContext& context, const GroupClients& groups);
@@ -23,11 +28,18 @@ class TableRegistry {
   Status check_groups(const TableContext& table) const;
   // Returns kNotFound if a group of `table` has been removed, so that the table has migrated or was dropped.
   Status check_groups_exist(const TableContext& table) const;
+  // Returns kNotFound if a group of `table` is down, and the table has migrated before that.
+  Status check_not_moved(const TableContext& table);
   void on_topology_change();
   void on_view_change(GroupId group);
 
  private:
+  enum class Outage : uint8_t { kSuspected, kLasting, kListed };
+
   void refresh_views();
+  void schedule_outage_check();
+  void check_outages();
+  void handle_outage_catalog(const Result<CatalogReply>& reply);
   void mark_missing_tables(std::vector<uint64_t> creation_ids);
 
   ClientContext& context_;
@@ -42,6 +54,10 @@ class TableRegistry {
   bool has_seen_restart_ = false;
   std::vector<std::optional<uint64_t>> branch_ids_;  // By group, of its last view.
   std::vector<uint64_t> checked_leader_ids_;         // By group.
+  std::map<GroupId, Outage> outages_;
+  std::vector<TableSpec> migrated_tables_;  // Of the last outage's list.
+  bool is_listing_outage_ = false;
+  std::unique_ptr<Timer> outage_timer_;
 };
 
 }  // namespace batchstore::client
