@@ -124,7 +124,14 @@ class StagedRestore {
     return table.get_status();
   }
 
+  // The handles in targets_ do not follow a migration.
+  bool has_staging_table_moved() {
+    return staging_->refresh_info().ok() && staging_->get_state().binding->get_spec()->id != target_id_;
+  }
+
   Status open_sections() {
+    targets_.clear();
+    target_id_ = staging_->get_state().binding->get_spec()->id;
     for (const auto& [optimizer, rows] : backup_.sections) {
       const Result<Table> table =
           optimizer == OptimizerKind::kSgd ? *staging_ : staging_->open_optimizer_state(optimizer);
@@ -193,6 +200,10 @@ class StagedRestore {
       if (steady_clock::now() >= next_poll_time_) status = poll_progress();
       const steady_clock::time_point start_time = steady_clock::now();
       if (status.ok()) status = put_rows(index, row_count);
+      if (status.code == ErrorCode::kNotFound && has_staging_table_moved()) {
+        status = open_sections();
+        continue;
+      }
       sizer.record_completion(row_count, start_time);
       progress.row_count += row_count;
       if (status.ok()) status = store_progress();
@@ -255,7 +266,7 @@ class StagedRestore {
     const Client::State& client = client_.get_state();
     const Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
     const auto is_renamed = [&](const TableSpec& table) {
-      return table.name == name_ && table.creation_id == staging_->get_creation_id();
+      return table.name == name_ && table.get_origin_id() == staging_->get_creation_id();
     };
     if (!listing.ok() || std::ranges::none_of(listing->catalog.tables, is_renamed)) return std::nullopt;
     return listing->catalog.get_version();
@@ -306,7 +317,8 @@ class StagedRestore {
   std::vector<BackupRows*> id_sources_;                        // The parts share the entries of these.
   uint64_t entry_count_ = 0;
   std::map<OptimizerKind, Table>
-      targets_;  // The table precedes its states, since putting a state writes the row.
+      targets_;            // The table precedes its states, since putting a state writes the row.
+  TableId target_id_ = 0;  // The staging table's, before targets_ was filled.
   size_t max_row_bytes_ = 0;
   uint64_t restored_row_count_ = 0;  // By all parts.
   size_t started_part_count_ = 0;

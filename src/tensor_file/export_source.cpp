@@ -20,15 +20,21 @@ Result<std::vector<SourceTable>> ExportSource::open_tables() {
   if (!status.ok()) return status;
   const TableId root_source_id = entry->get_hash_id();
   const Result<TableSpec> root = acquire_snapshot(*entry);
-  status = root.ok() ? read_catalog() : root.get_status();
-  const bool has_moved = status.ok() && root->get_hash_id() != root_source_id;
-  if (has_moved) status = binding.update_entry(catalog_, binding.get_spec());
+  if (!root.ok()) return root.get_status();
+  // Without a new snapshot, a later catalog could lack the optimizer states of a table that has just moved.
+  if (root->id != entry->id) status = read_catalog();
   if (!status.ok()) return status;
+  // The snapshot may be from the other side of a migration's switch.
+  TableId source_id = table.parent_id == 0 ? root->get_hash_id() : table.get_hash_id();
+  for (const TableSpec& state : catalog_) {
+    if (root->get_hash_id() != root_source_id && table.parent_id != 0 && state.parent_id == root->id &&
+        state.optimizer == table.optimizer)
+      source_id = state.get_hash_id();
+  }
   const Result<TableSpec> base = options_.base_snapshot.empty() ? TableSpec{} : find_base_snapshot(*root);
   if (!base.ok()) return base.get_status();
 
-  std::map<OptimizerKind, TableId> source_ids = {
-      {OptimizerKind::kSgd, (has_moved ? *binding.get_spec() : table).get_hash_id()}};
+  std::map<OptimizerKind, TableId> source_ids = {{OptimizerKind::kSgd, source_id}};
   for (const TableSpec& state : catalog_) {
     if (options_.is_written_only && table.parent_id == 0 && state.parent_id == root->id)
       source_ids.emplace(state.optimizer, state.get_hash_id());

@@ -15,6 +15,7 @@ constexpr Duration kMaxLeaseDuration = std::chrono::minutes(10);
 constexpr int kRenewalsPerLease = 5;
 // Per part, which bounds the load at 100 polls/s.
 constexpr Duration kPartPollInterval = std::chrono::milliseconds(10);
+constexpr uint32_t kPollsPerCatalogRead = 20;
 
 }  // namespace
 
@@ -37,7 +38,7 @@ Result<TableSpec> SnapshotLease::acquire_snapshot(const TableSpec& table, Durati
   lease_.pool = table.pool;
   Status status = lease_.part.index == 0 ? create_snapshot(table, timeout) : Status{};
   const auto deadline = std::chrono::steady_clock::now() + std::min(timeout, kMaxLeaseDuration / 2);
-  while (status.ok()) {
+  for (uint32_t poll_count = 1; status.ok(); ++poll_count) {
     const Result<LeaseStatus> lease = poll_parts();
     if (!lease.ok()) return lease.get_status();
     if (lease->has_all_parts) break;
@@ -48,6 +49,8 @@ Result<TableSpec> SnapshotLease::acquire_snapshot(const TableSpec& table, Durati
                                 lease->missing_part % lease_.part.count, lease_.part.count)};
     }
     std::this_thread::sleep_for(lease_.part.count * kPartPollInterval);
+    if (lease_.snapshot == 0 && poll_count % kPollsPerCatalogRead == 0)
+      status = choose_next_entry(table, poll_count / kPollsPerCatalogRead);
   }
   if (status.ok() && lease_.part.index != 0) status = find_snapshot();
   if (!status.ok()) return status;
@@ -85,6 +88,25 @@ Result<LeaseStatus> SnapshotLease::poll_parts() {
   lease_.has_all_parts =
       lease.has_all_parts || (lease_.part.index == 0 && lease.missing_part == lease_.part.count);
   return lease;
+}
+
+// The parts may have started on different sides of a migration's switch.
+Status SnapshotLease::choose_next_entry(const TableSpec& table, uint32_t attempt_count) {
+  Result<CatalogReply> reply = submit_command(*client_, ListTables{}, client_->options.timeout);
+  if (!reply.ok()) return reply.get_status();
+  const Catalog& catalog = reply->catalog;
+  std::vector<const TableSpec*> entries;
+  for (const TableSpec& snapshot : catalog.tables) {
+    if (!snapshot.is_snapshot() || snapshot.migration_role != MigrationRole::kNone) continue;
+    const TableSpec* source = catalog.find_table(snapshot.source_id);
+    if (source->creation_id == table.get_origin_id() || source->origin_id == table.get_origin_id())
+      entries.push_back(source);
+  }
+  if (entries.empty()) return {};
+  const TableSpec& entry = *entries[attempt_count % entries.size()];
+  lease_.table = entry.id;
+  lease_.pool = entry.pool;
+  return {};
 }
 
 Status SnapshotLease::find_snapshot() {

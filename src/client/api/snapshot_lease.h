@@ -24,6 +24,8 @@ class SnapshotLease {
   Status create_snapshot(const TableSpec& table, Duration timeout);
   // Sends lease_, and updates it from the reply.
   Result<LeaseStatus> poll_parts();
+  // Makes lease_ name the next entry of `table` on which part 0 may have taken its snapshot.
+  Status choose_next_entry(const TableSpec& table, uint32_t attempt_count);
   Status find_snapshot();
 
   std::shared_ptr<Client::State> client_;
