@@ -26,7 +26,17 @@ bool has_lease(const Catalog& catalog, const TableSpec& table) {
   }
 }
 
+// The cluster then completes the migration by itself.
+bool has_sealed_destination(const Catalog& catalog, const TableSpec& snapshot) {
+  const TableSpec* destination = catalog.find_table(snapshot.migration_peer);
+  return destination != nullptr && destination->state == TableState::kSealed;
+}
+
 }  // namespace
+
+void LeaseRegistry::renew_operation(const TableSpec& table) {
+  set_remaining_time(table.id, get_lease_duration(table));
+}
 
 std::vector<TableId> LeaseRegistry::list_joinable_snapshots(const Catalog& catalog,
                                                             const RenewLease& command) const {
@@ -48,6 +58,11 @@ LeaseStatus LeaseRegistry::renew_lease(const Catalog& catalog, const RenewLease&
   const TableSpec* snapshot = catalog.find_table(command.snapshot);
   if (snapshot == nullptr || !snapshot->is_temporary()) return {};
   Lease& lease = leases_[snapshot->id];
+  if (snapshot->migration_role == MigrationRole::kPausingSnapshot) {
+    if (lease.has_ended) return {};
+    lease.remaining_time = get_lease_duration(*snapshot);
+    return {.snapshot = snapshot->id};
+  }
   if (lease.parts.empty()) lease.parts.resize(command.part.count);
   if (lease.has_ended || lease.parts.size() != command.part.count) return {};
   lease.remaining_time = get_lease_duration(*snapshot);
@@ -84,9 +99,12 @@ std::vector<CatalogCommand> LeaseRegistry::advance_time(const Catalog& catalog, 
     const auto entry = previous.find(table.id);
     Lease& lease = leases_[table.id] =
         entry == previous.end() ? Lease{get_lease_duration(table)} : std::move(entry->second);
-    // The creator of a snapshot extends its lease as that of any operation, which is too long for a pause.
-    if (table.migration_role == MigrationRole::kPausingSnapshot)
-      lease.remaining_time = std::min(lease.remaining_time, get_lease_duration(table));
+    if (table.migration_role == MigrationRole::kPausingSnapshot && lease.pause_time < kMaxMigrationPause) {
+      const Duration limit = kMaxMigrationPause - lease.pause_time;
+      if (has_sealed_destination(catalog, table) || lease.remaining_time > limit)
+        lease.remaining_time = limit;
+      lease.pause_time += elapsed_time;
+    }
     lease.remaining_time -= elapsed_time;
     if (lease.remaining_time > Duration{}) continue;
     lease.remaining_time = kDropRetryInterval;

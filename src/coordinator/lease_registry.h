@@ -15,6 +15,8 @@ class LeaseRegistry {
   explicit LeaseRegistry(uint32_t pool) : pool_(pool) {}
 
   void set_remaining_time(TableId table, Duration time) { leases_[table].remaining_time = time; }
+  // Extends the lease of a table that is not published yet, whose creator waits for it.
+  void renew_operation(const TableSpec& table);
   // Requires a valid command.part.
   LeaseStatus renew_lease(const Catalog& catalog, const RenewLease& command);
   // Returns the commands that drop the tables whose leases have ended.
@@ -24,6 +26,7 @@ class LeaseRegistry {
   enum class PartState : uint8_t { kUnknown, kHeld, kReleased };
   struct Lease {
     Duration remaining_time{};
+    Duration pause_time{};         // Of a migration's pause, so far.
     std::vector<PartState> parts;  // Of a temporary snapshot.
     bool has_all_parts = false;
     bool has_ended = false;

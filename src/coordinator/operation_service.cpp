@@ -54,7 +54,7 @@ void OperationService::add_waiter(Waiter waiter) {
     for (const TableSpec& table : get_catalog().tables) {
       if (!is_published(table.state) &&
           std::ranges::count(waiter.command.creation_ids, table.creation_id) != 0)
-        leases_.set_remaining_time(table.id, kOperationLeaseDuration);
+        leases_.renew_operation(table);
     }
     waiters_.push_back(std::move(waiter));
     return schedule_step(context_.get_timing().get_retry_delay());

@@ -13,7 +13,7 @@ inline constexpr size_t kMaxRecentChangeCount = 256;
 
 // How long the client of an unpublished table may take to find a new leader.
 inline constexpr Duration kOperationLeaseDuration = std::chrono::seconds(30);
-// The lease of a migration's pause, which ends it if the migration's client has failed.
+// Ends a migration's pause although its client renews it, or its destination is sealed.
 inline constexpr Duration kMaxMigrationPause = std::chrono::seconds(3);
 
 // Identifies one catalog among those of equal generation, which arise if etcd goes back to an earlier state.

@@ -11,7 +11,8 @@ constexpr Duration kMigrationStepInterval = std::chrono::milliseconds(50);
 constexpr Duration kRenewalInterval = std::chrono::seconds(1);
 // Lets the writers that a failed round has paused catch up.
 constexpr Duration kRoundRetryDelay = std::chrono::seconds(1);
-constexpr Duration kPausedStallTimeout = std::chrono::seconds(1);
+// For the last sync. A server that is left out of it has all symbols, so it may still complete the table.
+constexpr Duration kPausedStallTimeout = std::chrono::milliseconds(200);
 constexpr uint32_t kMaxAttemptCount = 4;
 constexpr size_t kLookupBufferBytes = size_t{32} << 20U;  // Of all copiers together.
 
@@ -59,6 +60,7 @@ void MigrationCall::submit_command(CatalogCommand command, ReplyHandler handler,
 void MigrationCall::start() {
   ++attempt_count_;
   attempt_ = {.creation_id = context_.runtime.generate_random() | 1U};
+  policy_.forget_copies();
   is_sealed_ = may_begin_again_ = false;
   failure_ = {};
   progress_time_ = get_time();
@@ -91,6 +93,7 @@ void MigrationCall::run_step() {
   step_timer_->set_deadline(now + kMigrationStepInterval);
   is_cancelled_ = !report_progress();
   if (is_cancelled_) return abandon_migration({ErrorCode::kCancelled, "it was cancelled"});
+  if (attempt_.is_paused) renew_pause();
   if (phase_ == Phase::kBeginning || phase_ == Phase::kSealing) return;
   if (now >= renewal_time_ && !std::exchange(attempt_.is_renewing, true)) {
     const PoolId pool = find_created_table(attempt_.catalog, attempt_.creation_id)->pool;
@@ -99,7 +102,10 @@ void MigrationCall::run_step() {
   }
   if (now - progress_time_ > context_.options.timeout) return abandon_migration(describe_timeout());
   if (phase_ == Phase::kFetchingViews && fetch_views()) enter_phase(Phase::kAwaitingRound);
-  if (phase_ == Phase::kAwaitingRound && now >= next_round_time_) start_round();
+  if (phase_ == Phase::kAwaitingRound && now >= next_round_time_) {
+    if (!policy_.should_pause() || now >= policy_.get_next_pause_time()) start_round();
+    if (failure_.ok()) progress_time_ = now;
+  }
   if (phase_ < Phase::kCopying) return;
   if (Status status = copy_stripes(); !status.ok()) abandon_migration(std::move(status));
 }
@@ -127,6 +133,25 @@ void MigrationCall::handle_renewal(const Result<CatalogReply>& reply) {
   renewal_time_ = get_time() + kRenewalInterval;
   if (reply.ok() && !reply->is_pending && find_created_table(reply->catalog, attempt_.creation_id) == nullptr)
     abandon_migration({ErrorCode::kCancelled, "its destination was dropped"});
+}
+
+// Until the snapshot is published, the wait for that renews it.
+void MigrationCall::renew_pause() {
+  if (attempt_.snapshot == 0 || get_time() < pause_renewal_time_ ||
+      std::exchange(attempt_.is_renewing_pause, true))
+    return;
+  const TableSpec& source = attempt_.sources.front();
+  pause_renewal_time_ = get_time() + kMigrationStepInterval / 2;
+  submit_command(RenewLease{.table = source.id, .snapshot = attempt_.snapshot, .pool = source.pool},
+                 &MigrationCall::handle_pause_renewal, kMaxMigrationPause);
+}
+
+void MigrationCall::handle_pause_renewal(const Result<CatalogReply>& reply) {
+  attempt_.is_renewing_pause = false;
+  // After the last sync, an ended pause would cost the whole copy.
+  if (!reply.ok() || reply->lease.snapshot != 0 || !attempt_.is_paused || phase_ != Phase::kCopying) return;
+  policy_.record_timeout();
+  continue_migration();
 }
 
 void MigrationCall::handle_beginning(const Result<CatalogReply>& reply) {
@@ -171,16 +196,17 @@ void MigrationCall::start_round() {
   attempt_.stripe_count = attempt_.copied_stripe_count = 0;
   for (auto& [group, stripes] : attempt_.stripes) stripes = {};
   attempt_.round_time = get_time();
-  attempt_.is_paused = attempt_.policy.should_pause();
+  attempt_.snapshot = 0;
+  attempt_.is_paused = policy_.should_pause();
   attempt_.needs_sync = !attempt_.is_paused;
   attempt_.snapshot_name = fmt::format("migration-{:016x}", context_.runtime.generate_random());
   const CreateSnapshots command{
       .snapshots = {{attempt_.sources.front(), attempt_.snapshot_name}},
-      .lease_milliseconds = static_cast<uint32_t>(kMaxMigrationPause / std::chrono::milliseconds(1)),
+      .lease_milliseconds = static_cast<uint32_t>(policy_.get_pause_lease() / std::chrono::milliseconds(1)),
       .migration_destination = get_destination().spec.id,
       .pauses_writes = attempt_.is_paused};
   submit_command(command, &MigrationCall::handle_snapshot,
-                 attempt_.is_paused ? attempt_.policy.get_step_timeout() : context_.options.timeout / 2);
+                 attempt_.is_paused ? policy_.get_list_timeout() : context_.options.timeout / 2);
 }
 
 void MigrationCall::handle_snapshot(const Result<CatalogReply>& reply) {
@@ -201,11 +227,10 @@ void MigrationCall::handle_snapshot(const Result<CatalogReply>& reply) {
 // An optimizer state changes only together with its row, so the table's list covers it.
 void MigrationCall::list_rows(uint64_t first_row) {
   const TableSpec& source = attempt_.sources.front();
-  const Duration timeout =
-      attempt_.is_paused ? attempt_.policy.get_step_timeout() : context_.options.timeout / 2;
-  list_call_ =
-      core_.list_written_rows(source, {attempt_.base_snapshot, first_row, source.options.row_count}, rows_,
-                              get_time() + timeout, bind_handler(&MigrationCall::handle_rows));
+  const Duration deadline = attempt_.is_paused ? attempt_.round_time + policy_.get_list_timeout()
+                                               : get_time() + context_.options.timeout / 2;
+  list_call_ = core_.list_written_rows(source, {attempt_.base_snapshot, first_row, source.options.row_count},
+                                       rows_, deadline, bind_handler(&MigrationCall::handle_rows));
 }
 
 void MigrationCall::handle_rows(const Status& status) {
@@ -224,7 +249,7 @@ void MigrationCall::retry_round(const Status& cause) {
     return abandon_migration(cause);
   BATCHSTORE_PROBE("migration.round_repeated");
   failure_ = cause;
-  if (attempt_.is_paused) attempt_.policy.record_step_timeout();
+  if (attempt_.is_paused) policy_.record_timeout();
   next_round_time_ = get_time() + kRoundRetryDelay;
   attempt_.snapshot = attempt_.base_snapshot;
   continue_migration();
@@ -250,7 +275,7 @@ void MigrationCall::start_copy() {
 
 // Resumes the writes, and frees the symbols that the earlier snapshots have preserved.
 void MigrationCall::continue_migration() {
-  attempt_.is_paused = false;
+  attempt_.is_resuming = std::exchange(attempt_.is_paused, false);
   attempt_.is_continuing = true;
   submit_command(ContinueMigration{attempt_.sources.front(), get_destination().spec.id, attempt_.snapshot},
                  &MigrationCall::handle_continuation);
@@ -259,6 +284,7 @@ void MigrationCall::continue_migration() {
 void MigrationCall::handle_continuation(const Result<CatalogReply>& reply) {
   if (!reply.ok()) return abandon_migration(reply.get_status());
   attempt_.is_continuing = false;
+  if (attempt_.is_resuming) policy_.record_resumption(attempt_.round_time, get_time());
   // A snapshot whose pause has expired is gone, and then the earlier one has stayed.
   if (reply->catalog.find_table(attempt_.snapshot) != nullptr) attempt_.base_snapshot = attempt_.snapshot;
   if (phase_ == Phase::kListing) return enter_phase(Phase::kAwaitingRound);
@@ -268,7 +294,8 @@ void MigrationCall::handle_continuation(const Result<CatalogReply>& reply) {
 Status MigrationCall::copy_stripes() {
   uint64_t stripe_count = 0;
   for (StripeCopier& copier : attempt_.copiers) {
-    copier.leave_out_stalled_servers(attempt_.is_paused ? kPausedStallTimeout : StripeSender::kStallTimeout);
+    copier.leave_out_stalled_servers(phase_ == Phase::kSyncing ? kPausedStallTimeout
+                                                               : StripeSender::kStallTimeout);
     if (Status status = copier.check_durability(); !status.ok()) return status;
     if (Status status = copier.copy_stripes(!attempt_.is_paused); !status.ok()) return status;
     if (!copier.get_lookup_failure().ok()) failure_ = copier.get_lookup_failure();
@@ -298,6 +325,8 @@ Status MigrationCall::finish_copy() {
     enter_phase(Phase::kSealing);
     submit_command(SealMigration{get_destination().spec, attempt_.snapshot, epoch + 1},
                    &MigrationCall::handle_seal);
+  } else if (attempt_.is_paused && get_time() > pause_renewal_time_ + policy_.get_pause_lease() / 2) {
+    continue_migration();  // The pause may end before the seal.
   } else if (attempt_.is_paused) {
     // From here on, a server may count as complete, so no stripe can be sent again.
     for (StripeCopier& copier : attempt_.copiers) copier.sync_servers();
@@ -305,10 +334,10 @@ Status MigrationCall::finish_copy() {
   } else if (std::exchange(attempt_.needs_sync, false) && attempt_.stripe_count != 0) {
     for (StripeCopier& copier : attempt_.copiers) copier.sync_sent_symbols();
   } else {
-    attempt_.policy.record_copy(attempt_.stripe_count, get_time() - attempt_.copy_time);
+    policy_.record_copy(attempt_.stripe_count, get_time() - attempt_.copy_time);
     enter_phase(Phase::kAwaitingRound);
   }
-  if (!attempt_.policy.has_diverged()) return {};
+  if (!policy_.has_diverged()) return {};
   return {ErrorCode::kBusy,
           fmt::format("its writes outrun the copy: although the last rounds paused them, {} rows had to be "
                       "copied again; reduce the write rate, and repeat the call",
@@ -345,7 +374,13 @@ void MigrationCall::abandon_migration(Status cause) {
 
 // The catalog shows whether another call has caused the failure.
 void MigrationCall::handle_last_catalog(const Result<CatalogReply>& reply) {
-  if (reply.ok() && !is_cancelled_ && find_created_table(reply->catalog, attempt_.creation_id) == nullptr) {
+  const bool has_destination =
+      reply.ok() && find_created_table(reply->catalog, attempt_.creation_id) != nullptr;
+  // The pause has ended before the seal.
+  may_begin_again_ |=
+      has_destination && is_sealed_ && !is_cancelled_ && failure_.code == ErrorCode::kNotFound;
+  if (may_begin_again_) policy_.record_timeout();
+  if (reply.ok() && !is_cancelled_ && !has_destination) {
     const Catalog& catalog = reply->catalog;
     const TableSpec* table = find_current_entry(catalog.tables, table_.get_origin_id());
     if (table == nullptr) {

@@ -44,10 +44,11 @@ class MigrationCall final : public Call {
         0;                 // The stripes that were sent, or are in `stripes`, cover all changes before it.
     TableId snapshot = 0;  // Of this round.
     std::string snapshot_name;
-    RoundPolicy policy;
     bool is_paused = false;
     bool is_continuing = false;  // A ContinueMigration is in progress.
+    bool is_resuming = false;    // The last one ends a pause.
     bool is_renewing = false;
+    bool is_renewing_pause = false;
     bool needs_sync =
         false;  // At the end of this round, so that the sync during the pause has little to write.
     Duration round_time{};
@@ -75,6 +76,8 @@ class MigrationCall final : public Call {
   bool report_progress();
   uint64_t count_round_rows() const;
   void handle_renewal(const Result<CatalogReply>& reply);
+  void renew_pause();
+  void handle_pause_renewal(const Result<CatalogReply>& reply);
 
   void handle_beginning(const Result<CatalogReply>& reply);
   bool fetch_views();
@@ -102,12 +105,14 @@ class MigrationCall final : public Call {
   const std::string pool_name_;
   const MigrationProgress on_progress_;
   Attempt attempt_;
+  RoundPolicy policy_;
   uint32_t attempt_count_ = 0;
   uint64_t work_id_ = 0;
   Phase phase_ = Phase::kBeginning;
   Duration phase_time_{};
   Duration progress_time_{};
   Duration renewal_time_{};
+  Duration pause_renewal_time_{};  // The earliest time of the next one.
   Duration next_round_time_{};
   RowList rows_;
   CallId list_call_ = 0;

@@ -13,8 +13,12 @@ class RoundPolicy {
   bool should_pause() const { return was_copy_short_ || stagnant_round_count_ != 0; }
   bool has_diverged() const { return stagnant_round_count_ >= kMaxStagnantRounds; }
 
-  // For a pausing round's snapshot, and for its row list.
-  Duration get_step_timeout() const { return step_timeout_; }
+  // For a pausing round's snapshot and its row list together.
+  Duration get_list_timeout() const { return kListTimeout * get_scale(); }
+  // The cluster ends a pause that has not been renewed for this long.
+  Duration get_pause_lease() const { return kPauseLease * get_scale(); }
+  // Writers get as much time as the last pause has taken from them. Otherwise one call could wait for many.
+  Duration get_next_pause_time() const { return next_pause_time_; }
   // Returns when a copy that began at `copy_time`, in a round that paused at `round_time`, must resume
   // writes.
   static Duration get_resume_time(Duration round_time, Duration copy_time) {
@@ -27,17 +31,33 @@ class RoundPolicy {
     stagnant_round_count_ = has_shrunk ? 0 : stagnant_round_count_ + 1;
     if (has_shrunk) min_stripe_count_ = stripe_count;
   }
-  // On an overloaded machine, only a longer pause lets the migration end.
-  void record_step_timeout() { step_timeout_ = std::min(2 * step_timeout_, kMaxMigrationPause / 2); }
+  void record_resumption(Duration round_time, Duration now) {
+    next_pause_time_ = now + std::min(now - round_time, kMaxMigrationPause);
+  }
+  // Of a pause's list or lease.
+  void record_timeout() { ++timeout_count_; }
+  // A new attempt has another destination, on the same machines.
+  void forget_copies() {
+    min_stripe_count_ = UINT64_MAX;
+    stagnant_round_count_ = 0;
+    was_copy_short_ = false;
+  }
 
  private:
+  // A failed node explains one or two timeouts. On overloaded machines, only a longer pause ends the
+  // migration.
+  uint32_t get_scale() const { return std::clamp(timeout_count_, 2U, 5U) - 1; }
+
+  static constexpr Duration kListTimeout = std::chrono::milliseconds(600);
+  static constexpr Duration kPauseLease = std::chrono::milliseconds(300);
   // The sync, the seal and the switch take the rest of a second.
   static constexpr Duration kPausedCopyEnd = std::chrono::milliseconds(500);
   static constexpr Duration kMinPausedCopy = std::chrono::milliseconds(150);
   static constexpr Duration kShortCopy = std::chrono::milliseconds(300);
   static constexpr uint32_t kMaxStagnantRounds = 10;
 
-  Duration step_timeout_ = std::chrono::milliseconds(700);
+  uint32_t timeout_count_ = 0;
+  Duration next_pause_time_{};
   uint64_t min_stripe_count_ = UINT64_MAX;
   uint32_t stagnant_round_count_ = 0;
   bool was_copy_short_ = false;

@@ -44,6 +44,7 @@ void StripeCopier::start_pass() {
   next_stripe_ = 0;
   copied_stripe_count_ = 0;
   is_sent_ = false;
+  progress_time_ = context_.runtime.get_time();
 }
 
 bool StripeCopier::start_lookup(bool is_background) {
