@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 
 namespace batchstore {
@@ -42,6 +43,36 @@ TEST_F(LogStampFileTest, RefusesAnotherFormat) {
   create_directories(path_.parent_path());
   std::ofstream(path_) << "some other content";
   EXPECT_THAT(LogStampFile::open(path_, 2).status().ToString(), testing::HasSubstr("move it aside"));
+}
+
+TEST_F(LogStampFileTest, IsValidAfterATruncationWhileOpen) {
+  constexpr ServerId kServerCount = 1000;
+  for (const size_t byte_count : {0, 3, 20, 4096, 16'001}) {
+    auto file = LogStampFile::open(path_, kServerCount).value();
+    resize_file(path_, byte_count);
+    file->get_table().raise_stamp(0, 5, make_stamp(3, 7));
+    file.reset();
+    ASSERT_EQ(file_size(path_), LogStampTable::count_words(kServerCount) * sizeof(uint64_t)) << byte_count;
+    file = LogStampFile::open(path_, kServerCount).value();
+    file->get_table().raise_stamp(kServerCount - 1, 5, make_stamp(4, 1));
+    EXPECT_THAT(file->get_table().find_latest_epoch(), testing::Pair(5, 4)) << byte_count;
+  }
+}
+
+TEST_F(LogStampFileTest, KeepsAStampWhoseStoreRaisedABusError) {
+  auto file = LogStampFile::open(path_, 2).value();
+  resize_file(path_, 0);
+  file->get_table().raise_stamp(1, 5, make_stamp(3, 7));
+  file.reset();
+  EXPECT_EQ(LogStampFile::open(path_, 2).value()->get_table().get_stamp(1, 5), make_stamp(3, 7));
+}
+
+TEST_F(LogStampFileTest, AnotherBusErrorEndsTheProcess) {
+  const auto raise_bus_error = [&] {
+    const auto file = LogStampFile::open(path_, 2).value();
+    std::ignore = std::raise(SIGBUS);
+  };
+  EXPECT_EXIT(raise_bus_error(), testing::KilledBySignal(SIGBUS), "");
 }
 
 }  // namespace
