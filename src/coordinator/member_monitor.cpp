@@ -3,15 +3,27 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace batchstore {
 
 MemberMonitor::MemberMonitor(const CoordinatorContext& context, const GroupState& group)
-    : context_(context), group_(group), unjoined_durations_(group.view.members.size()) {}
+    : context_(context),
+      group_(group),
+      stalls_(group.view.members.size()),
+      unjoined_durations_(group.view.members.size()) {}
 
 void MemberMonitor::record_reply(Position position, const HeartbeatReply& reply) {
-  detector_.record_reply(position, context_.get_time() - reply.request_time,
-                         std::max(reply.health.sync_delay, reply.health.fetch_delay));
+  StallRecord& record = stalls_[position];
+  const Epoch session_epoch = group_.sessions[position].first_epoch;
+  if (std::exchange(record.session_epoch, session_epoch) != session_epoch)
+    record.earlier_stall += record.reported_stall;
+  if (reply.progress.durable_index > record.max_durable_index) {
+    record.max_durable_index = reply.progress.durable_index;
+    record.earlier_stall = {};
+  }
+  record.reported_stall = std::max(reply.health.sync_delay, reply.health.fetch_delay);
+  detector_.record_reply(position, context_.get_time() - reply.request_time, record.reported_stall);
 }
 
 std::vector<MemberDelay> MemberMonitor::measure_delays() {
@@ -21,14 +33,17 @@ std::vector<MemberDelay> MemberMonitor::measure_delays() {
     if (!group_.active.contains(position) || group_.joined.contains(position)) unjoined_duration = {};
     if (!group_.active.contains(position)) {
       detector_.reset_position(position);
+      stalls_[position] = {};
       continue;
     }
     const ServerLink& link = context_.links.get_link(group_.view.members[position].server);
     const MemberHealth& health = group_.sessions[position].reply.health;
+    Duration stall = std::max(health.sync_delay, health.fetch_delay);
+    if (stall != Duration{}) stall += stalls_[position].earlier_stall;
     delays.push_back({.position = position,
                       .server = group_.view.members[position].server,
                       .silence = link.get_silence(context_.get_time()),
-                      .stall = std::max({unjoined_duration, health.sync_delay, health.fetch_delay}),
+                      .stall = std::max(unjoined_duration, stall),
                       .is_connected = link.has_replied,
                       .is_stopping = health.is_stopping});
     unjoined_duration += context_.get_timing().heartbeat_interval;

@@ -30,6 +30,14 @@ class MemberMonitor {
   bool take_probe_request(Position position) { return partitions_.take_probe_request(position); }
 
  private:
+  // A restart resets the sync and fetch delays that a server reports.
+  struct StallRecord {
+    Epoch session_epoch = 0;
+    CommitIndex max_durable_index = 0;
+    Duration reported_stall{};  // In the last reply.
+    Duration earlier_stall{};  // The sum over the sessions that have ended since max_durable_index last rose.
+  };
+
   bool has_mostly_free_disks() const;
   std::vector<MemberDelay> measure_delays();
   bool is_ready(ServerId server, const MemberSession* session) const;
@@ -40,6 +48,7 @@ class MemberMonitor {
   FailureDetector detector_{group_.classes, group_.config};
   PartitionDetector partitions_{group_};
   MemberFailures failures_;
+  std::vector<StallRecord> stalls_;           // By position.
   std::vector<Duration> unjoined_durations_;  // By position, counted in this leader's heartbeat intervals.
 };
 
