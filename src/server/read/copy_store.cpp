@@ -146,7 +146,9 @@ void CopyStore::send_report(const Copy& copy, bool is_loaded) {
 void CopyStore::schedule_sweep() {
   if (timer_->is_set()) return;
   sweep_time_ = environment_.runtime.get_time();
-  timer_->set_deadline(sweep_time_ + environment_.config.timing.lag_timeout);
+  // A sweep must apply each delta before its fold, which follows the commit by at least this interval.
+  const Timing& timing = environment_.config.timing;
+  timer_->set_deadline(sweep_time_ + std::min(timing.lag_timeout, timing.delta_retention));
 }
 
 void CopyStore::sweep_copies() {

@@ -212,6 +212,17 @@ TEST_F(HotCopies, OfAnEarlierLeaderAreNotRead) {
   EXPECT_FALSE(grants_.empty());
 }
 
+TEST_F(HotCopies, OnHoldersApplyUnreadDeltasBeforeAShortRetentionEnds) {
+  start_with_row({.timing = {.lag_timeout = 800ms, .delta_retention = 10ms}});
+  for (int count = 0; count < 5; ++count) {
+    read_at_rate(6, 50);
+    write_row(WriteKind::kAdd, kRow);
+    run_for(400ms);
+  }
+  EXPECT_GT(get_probe_count("copy.delta_applied"), 0);
+  EXPECT_EQ(get_probe_count("copy.delta_missing"), 0);
+}
+
 // Expected to fail: the entry of a lost copy refuses the reads that overtake its next CopyLoad.
 TEST_F(HotCopies, ThatAreReloadedAfterALossRefuseNoRead) {
   start_with_row({});
