@@ -35,11 +35,13 @@ void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& c
 Status describe_missing_leader(std::string_view subject, const CoordinatorLinks& coordinators) {
   std::vector<std::string> descriptions;
   for (const auto& coordinator : coordinators) descriptions.push_back(coordinator->peer.describe_peer());
-  return {ErrorCode::kUnavailable,
-          fmt::format(
-              "{} has no leader that answers, so etcd, its coordinators or half of its servers may be down; "
-              "its coordinators are {}",
-              subject, fmt::join(descriptions, ", "))};
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format(
+          "this client has received no recent reply from a leader of {}; either the client lacks CPU time or "
+          "a network path, or etcd, the coordinators or half of the servers are down; the coordinators are "
+          "{}",
+          subject, fmt::join(descriptions, ", "))};
 }
 
 }  // namespace batchstore::client

@@ -131,15 +131,16 @@ void LeaderLink::record_commit_index(CommitIndex index) {
   commit_index_time_ = context_.runtime.get_time();
 }
 
-Status LeaderLink::check_leader() const {
+Status LeaderLink::check_leader(Duration min_silence) const {
   if (is_removed()) return {};
   if (uses_coordinators()) {
     // After the loss of the gateways, only the next request starts the search for the leader.
     const bool is_idle = leader_ == nullptr && !is_leader_required_ && !check_timer_->is_set();
-    if (is_idle || !is_leader_suspected()) return {};
+    if (is_idle || !is_leader_suspected(min_silence)) return {};
   } else if (Status status = context_.gateways->check_gateway();
              !status.ok() || !gateway_wait_start_ ||
-             context_.runtime.get_time() - *gateway_wait_start_ < get_silence_timeout()) {
+             context_.runtime.get_time() - *gateway_wait_start_ <
+                 std::max(get_silence_timeout(), min_silence)) {
     return status;
   }
   return describe_missing_leader(fmt::format("group {}", group_), coordinators_);
@@ -154,9 +155,10 @@ bool LeaderLink::is_awaiting_leader() const {
                                 (is_direct() && plans_->has_open_requests()));
 }
 
-bool LeaderLink::is_leader_suspected() const {
+bool LeaderLink::is_leader_suspected(Duration min_silence) const {
   return leader_ == nullptr || is_leader_recovering_ ||
-         (is_awaiting_leader() && context_.runtime.get_time() - silence_start_ >= get_silence_timeout());
+         (is_awaiting_leader() &&
+          context_.runtime.get_time() - silence_start_ >= std::max(get_silence_timeout(), min_silence));
 }
 
 void LeaderLink::send_probe(CoordinatorLink& coordinator) {

@@ -28,7 +28,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   // Returns whether requests can be sent. If not, searches for a leader while any call is in progress.
   bool require_leader();
   bool has_leader() const { return leader_ != nullptr; }
-  bool is_leader_suspected() const;
+  bool is_leader_suspected(Duration min_silence = {}) const;
 
   // Requires a leader. Sets request.request_id. `on_reply` runs once, never inside this call.
   template <typename Request>
@@ -70,7 +70,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   Duration get_commit_index_time() const { return commit_index_time_; }
 
   // Returns kUnavailable with the state of each coordinator or gateway, unless the route is answering.
-  Status check_leader() const;
+  // A leader that has been silent for less than `min_silence` counts as available.
+  Status check_leader(Duration min_silence = {}) const;
 
  private:
   void add_coordinator(const NodeConfig& node);

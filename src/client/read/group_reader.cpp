@@ -87,8 +87,8 @@ void GroupReader::repeat_refused_plans(const ReadPart& part) {
   }
 }
 
-Status GroupReader::describe_delay(const ReadPart& part) const {
-  if (Status status = leader_.check_leader(); !status.ok()) return status;
+Status GroupReader::describe_delay(const ReadPart& part, Duration min_leader_silence) const {
+  if (Status status = leader_.check_leader(min_leader_silence); !status.ok()) return status;
   RetryCause cause = RetryCause::kNone;
   for (const BatchId id : part.batches)
     cause = std::max(cause, batches_.find_batch(id)->get_retry_state().cause);

@@ -23,7 +23,7 @@ class GroupReader final : private PlanListener {
   // Ends the retry delays that the leader gave `part` before its call had grants.
   void repeat_refused_plans(const ReadPart& part);
   // Explains why `part` is incomplete, as kUnavailable, kBusy or kTimeout.
-  Status describe_delay(const ReadPart& part) const;
+  Status describe_delay(const ReadPart& part, Duration min_leader_silence) const;
 
   void on_view_change();
   // Returns false if the reply is malformed.

@@ -94,27 +94,32 @@ void ReadCall::remove_parts() {
 }
 
 Status ReadCall::describe_delay() const {
+  constexpr std::string_view kOverloadCauses = "the client, the network or the cluster is overloaded";
   const Duration call_time = sum_phases(phase_timer_.get_phases());
   if (Status status = check_late_time(phase_timer_.get_late_time(), call_time); !status.ok()) return status;
+  const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
+  const bool is_held = blocked_part != nullptr && !flow_entry_.has_started;
+  const bool has_started_late = flow_entry_.has_waited && flow_entry_.is_overdue;
+  // A leader's replies queue behind the symbols on a saturated link, so a short silence explains no long
+  // wait.
+  const Duration min_leader_silence = is_held || has_started_late ? call_time / 2 : Duration{};
   Status status{ErrorCode::kTimeout, ""};
   const auto describe_part = [&](const ReadPart& part) {
     if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size())
-      status = groups_[part.group]->get_reader().describe_delay(part);
+      status = groups_[part.group]->get_reader().describe_delay(part, min_leader_silence);
   };
-  const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
-  const bool is_held = blocked_part != nullptr && !flow_entry_.has_started;
   if (is_held) describe_part(*blocked_part);
   std::ranges::for_each(parts_, describe_part);
   if (status.code != ErrorCode::kTimeout) return status;  // A group has refused the call, or is down.
   if (is_held) {
     status = {ErrorCode::kBusy,
-              fmt::format("group {} is overloaded: this client's earlier lookups still wait "
-                          "for it, so this one requested no plan",
-                          blocked_part->group)};
-  } else if (flow_entry_.has_waited && flow_entry_.is_overdue) {
-    status = {
-        ErrorCode::kBusy,
-        "the cluster is overloaded: over half of the timeout passed behind this client's earlier lookups"};
+              fmt::format("this lookup requested no plan, because this client's earlier lookups fill its "
+                          "window for group {}; {}",
+                          blocked_part->group, kOverloadCauses)};
+  } else if (has_started_late) {
+    status = {ErrorCode::kBusy,
+              fmt::format("over half of the timeout passed behind this client's earlier lookups; {}",
+                          kOverloadCauses)};
   }
   return status;
 }

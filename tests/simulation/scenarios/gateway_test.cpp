@@ -293,7 +293,7 @@ TEST_F(Gateways, NameTheCoordinatorsOfAGroupWithoutLeader) {
   for (const size_t index : {2, 3}) cluster_->coordinators[index].crash();
   const PendingCall call = start_read({find_row(1)}, 1, /*timeout=*/2s);
   EXPECT_EQ(wait_for_call(call), ErrorCode::kUnavailable);
-  EXPECT_THAT((*call)->message, testing::HasSubstr("group 1 has no leader that answers"));
+  EXPECT_THAT((*call)->message, testing::HasSubstr("no recent reply from a leader of group 1"));
 }
 
 TEST_F(Gateways, ThatStillHoldTheRequestsOfAGroupWithoutMajorityHideNoOutage) {

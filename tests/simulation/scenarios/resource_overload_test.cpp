@@ -180,6 +180,42 @@ TEST_P(OverloadOnAContendedCore, KeepsItsThroughput) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
 }
 
+// With three of seven servers down, some rows have no recovery set without the slow server.
+class OneOverloadedServer : public ResourceOverload {
+ protected:
+  void SetUp() override {}
+
+  // Returns the goodput at three times the capacity, as a share of that.
+  double measure_goodput_share(uint32_t read_budget) {
+    seed_ = GetParam();
+    start_cluster({.read_budget = read_budget}, {.cache_bytes = 0},
+                  {.row_count = kRowCount, .dimension = 256});
+    const size_t client_count = random_.draw_integer(2, 12);
+    while (cluster_->clients.size() < client_count) cluster_->add_client({.cache_bytes = 0});
+    lookup_size_ = random_.draw_integer(8, 48);
+    for (ServerId server = 1; server <= 3; ++server) cluster_->servers[server].crash();
+    run_for(3s);
+    cluster_->world.links.get_host(cluster_->servers[4].get_name()).processor =
+        std::make_shared<Processor>(Processor::Costs{.packet = 100us, .frame = 60us, .kibibyte = 200us});
+    capacity_ = measure_capacity();
+    offer_load(3, 2s);
+    return offer_load(3, 3s).lookups_per_second / capacity_;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OneOverloadedServer, ::testing::Values(1, 7));
+
+TEST_P(OneOverloadedServer, KeepsTheThroughputWithAReadBudget) {
+  EXPECT_GE(measure_goodput_share(/*read_budget=*/5000), 0.9);
+  EXPECT_GE(outcome_.busy_count * 100, outcome_.failure_count * 95);
+}
+
+// A known issue.
+TEST_P(OneOverloadedServer, KeepsTheThroughputWithoutAReadBudget) {
+  const double share = measure_goodput_share(/*read_budget=*/0);
+  EXPECT_GT(share, 0.25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
+}
+
 // OVERLOAD_SEED_COUNT selects a longer run.
 uint64_t get_seed_count() {
   const char* const count = std::getenv("OVERLOAD_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
@@ -187,6 +223,8 @@ uint64_t get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ResourceOverload, ::testing::Range<uint64_t>(0, get_seed_count()));
+// In these, the leader's replies queue for over 150 ms on the clients' link.
+INSTANTIATE_TEST_SUITE_P(SlowReplies, ResourceOverload, ::testing::Values(43, 67));
 
 }  // namespace
 }  // namespace batchstore::simulation

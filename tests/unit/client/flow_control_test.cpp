@@ -206,7 +206,8 @@ TEST_F(FlowControl, HeldLookupFailsWithBusy) {
   const PendingCall& held = start_lookup({kRow}, 100ms);
   run_for(100ms);
   EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
-  expect_failure(held, ErrorCode::kBusy, "group 0 is overloaded");
+  expect_failure(held, ErrorCode::kBusy,
+                 "fill its window for group 0; the client, the network or the cluster is overloaded");
 }
 
 TEST_F(FlowControl, HeldLookupsStartInOrderExceptThosePastHalfTheirTimeout) {
