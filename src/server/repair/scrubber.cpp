@@ -1,5 +1,7 @@
 #include "server/repair/scrubber.h"
 
+#include "common/check.h"
+
 namespace batchstore {
 namespace {
 
@@ -100,6 +102,7 @@ bool Scrubber::is_urgent_symbol_due() const {
 void Scrubber::update_schedule() {
   const Duration now = context_.get_time();
   if (timer_->is_set() && now < next_update_time_ && status_.corrupt_symbols == known_corrupt_count_) return;
+  BATCHSTORE_PROBE("scrubber.schedule_updated");
   next_update_time_ = now + kMaxScrubLag;
   schedule_next_symbol();
 }

@@ -109,5 +109,21 @@ TEST_F(MaintenanceShare, RollingSnapshotsDoNotDelayTheScrubOfAnOlderTable) {
   EXPECT_GT(server.get_status().corrupt_symbols, 0);
 }
 
+TEST_F(MaintenanceShare, TheScrubScheduleIsUpdatedOncePerSecondAndFollowsAGrowingTable) {
+  start_cluster({.code = "replica1", .timing = {.scrub_period = 1000s}});
+  create_source({.row_count = 3000, .dimension = 4});
+  ASSERT_EQ(put_value({ids_.front()}, 1), ErrorCode::kOk);
+  run_for(5s);
+  const uint64_t initial_update_count = get_probe_count("scrubber.schedule_updated");
+  for (int count = 0; count < 30; ++count, run_for(100ms)) read_row(kRow);  // Keeps the group from idling.
+  EXPECT_LE(get_probe_count("scrubber.schedule_updated") - initial_update_count, 4);
+
+  ASSERT_EQ(get_scrub_count(), 0);
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  wait_until([&] { return cluster_->servers[0].get_status().symbol_count > 2000; });
+  run_for(1100ms);
+  EXPECT_GT(get_scrub_count(), 0);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

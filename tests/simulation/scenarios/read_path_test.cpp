@@ -210,5 +210,23 @@ TEST_F(DeposedLeader, CausesNoStaleReadAfterAPause) {
   expect_no_stale_read();
 }
 
+using PlanningTime = Scenario;
+
+TEST_F(PlanningTime, OnlyARoundThatHasHadPlansDelaysARequest) {
+  constexpr Duration kRoundDuration = 50ms;
+  start_cluster({.read_budget = 20});
+  run_for(1s);  // Fills the token buckets.
+  read_row(kRow);
+  Runtime& leader_runtime = cluster_->find_leader(0)->get_process()->get_runtime();
+  for (const Duration offset : {1ms, 10ms, 30ms}) {
+    const int64_t round = leader_runtime.get_time() / kRoundDuration + 3;
+    run_for(round * kRoundDuration + offset - leader_runtime.get_time());
+    read_row(kRow);
+    EXPECT_LT(leader_runtime.get_time(), round * kRoundDuration + offset + 5ms);
+    read_row(kRow + 1);
+    EXPECT_EQ(leader_runtime.get_time() / kRoundDuration, round + 1);
+  }
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

@@ -58,5 +58,23 @@ TEST_F(HostLoadTest, AnEmptyOrMissingFileIsNoLoad) {
   EXPECT_FALSE(HostLoad("/proc/self/missing", make_core_set(1)).is_busy(seconds(1)));
 }
 
+TEST_F(HostLoadTest, AFileWithoutAValidLineOfItsCoreIsNoLoad) {
+  for (const std::string& text :
+       {std::string("cpu1 7 0 7\n"), std::string("cpu1 7 0 7 x -1 0\n"),
+        std::string("intr 1\ncpu1 7 0 7 0 0\n"), std::string("cpu99999999999 7 0 7 0 0\n"),
+        "cpu" + std::string(10'000, '1'), std::string(100, '\0')}) {
+    ASSERT_EQ(ftruncate(file_.get(), 0), 0);
+    ASSERT_EQ(pwrite(file_.get(), text.data(), text.size(), 0), std::ssize(text));
+    EXPECT_FALSE(load_.is_busy(now_ += seconds(1))) << text;
+  }
+}
+
+// The kernel's counter of I/O waits can decrease.
+TEST_F(HostLoadTest, RecoversFromADecreasingCounter) {
+  EXPECT_FALSE(sample_second(/*idle_percent=*/0, /*io_wait_percent=*/100));
+  sample_second(/*idle_percent=*/0, /*io_wait_percent=*/-50);
+  EXPECT_FALSE(sample_second(/*idle_percent=*/100));
+}
+
 }  // namespace
 }  // namespace batchstore
