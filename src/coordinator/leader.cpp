@@ -106,7 +106,11 @@ void Leader::run_tick(uint64_t tick) {
                             uint64_t{group_.config.read_budget} * (group_.readable - group_.slow).size());
   health_ = compute_health();
   if (is_group_busy()) schedule_.record_activity(context_.get_time());
-  if (health_ == LeaderHealth::kBlocked) full_disks_ = monitor_.find_full_members();
+  if (health_ == LeaderHealth::kBlocked) {
+    full_disks_ = monitor_.find_full_members();
+    do_full_disks_await_eviction_ =
+        !full_disks_.empty() && !monitor_.make_membership_input().full_outliers.empty();
+  }
   propose_view();
 
   for (const uint64_t creation_id : snapshot_reaper_.list_abandoned_snapshots(
@@ -204,6 +208,7 @@ void Leader::propose_view() {
   input.min_epoch = get_min_epoch(context_.catalog.get_catalog(), group_.config.own_pool);
   GroupView view = policy_.choose_view(input);
   full_disks_ = monitor_.find_full_members() & view.get_active_positions();
+  do_full_disks_await_eviction_ = false;
   group_.recovery.set_full_disks(full_disks_);
   update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);
   const auto tie_choices = [](const GroupView& other) {
@@ -365,7 +370,8 @@ void Leader::send_heartbeat(Position position) {
     heartbeat.log = group_.take_log_update(position);
     heartbeat.writes = {.accepts_writes = accepts_writes_,
                         .skip_limit = std::min(group_.skip_limit, policy_.get_target_skip_limit()),
-                        .full_disks = full_disks_};
+                        .full_disks = full_disks_,
+                        .do_full_disks_await_eviction = do_full_disks_await_eviction_};
     group_.recovery.list_closed_rows(position, group_.tables, heartbeat.writes);
   }
   // A datagram overtakes no Fence, and the stream replaces a lost one before its member lags.
@@ -387,7 +393,8 @@ void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
   // An old store stays unchanged.
   if (reply.log_stamp < context_.environment.log_stamps.get_stamp(reply.server, group_.view.history_id))
     return;
-  context_.send(context_.links.get_link(reply.server).connection, CatalogNotice{group_.view.epoch, catalog});
+  context_.send(context_.links.get_link(reply.server).connection,
+                CatalogNotice{group_.view.get_lineage(), catalog});
 }
 
 bool Leader::handle_server_frame(ServerId server, Bytes frame) {

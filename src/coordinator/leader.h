@@ -96,6 +96,7 @@ class Leader {
   SnapshotReaper snapshot_reaper_;
   TokenMeter token_meter_;
   PositionSet full_disks_;  // Of active members that no view is about to evict.
+  bool do_full_disks_await_eviction_ = false;
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;  // GroupState::accepts_writes at the last apply_events.
 };

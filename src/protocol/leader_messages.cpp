@@ -11,7 +11,7 @@ BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, 
 
 BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows)
 
-BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, epoch, catalog)
+BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, lineage, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(FenceReply, epoch, complete_index, caught_up_epoch, is_restarted, required_indexes,
                            deltas, stable_index, has_reverted_store, has_old_store)

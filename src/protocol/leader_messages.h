@@ -73,7 +73,7 @@ BATCHSTORE_DECLARE_PROTOBUF(Fence);
 // To a server that is out or has no position, and so gets no Fence. It deletes the dropped tables.
 struct CatalogNotice {
   static constexpr MessageType kType = MessageType::kCatalogNotice;
-  Epoch epoch = 0;  // Of a view in which the server is not a member, or is out.
+  Lineage lineage;  // Of a view in which the server is not a member, or is out.
   Catalog catalog;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogNotice);
@@ -124,7 +124,9 @@ struct WriteAdmission {
   std::vector<RowKey> undecided_rows;
   std::vector<DeltaId> roll_forwards;  // Deltas of undecided rows that this server must prepare and commit.
   PositionSet full_disks;              // Active members in DiskState::kFull. Their rows take no writes.
-  BATCHSTORE_FIELDS(accepts_writes, skip_limit, uncovered_classes, undecided_rows, roll_forwards, full_disks)
+  bool do_full_disks_await_eviction = false;  // The leader would evict them, but cannot store a view.
+  BATCHSTORE_FIELDS(accepts_writes, skip_limit, uncovered_classes, undecided_rows, roll_forwards, full_disks,
+                    do_full_disks_await_eviction)
 };
 
 struct MaintenanceRounds {

@@ -86,6 +86,7 @@ enum class ReplyCode : uint8_t {
   kEarlierIncarnation,  // The write names an incarnation of its table that has ended.
   kLaterIncarnation,    // It names one that the primary does not have yet, or that a cold copy has undone.
   kTableMoved,          // The table has migrated, and no attempt of the write was applied before that.
+  kFullDiskAwaitsEviction,  // Like kDiskFull, but a retry succeeds once the leader can store a view.
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.

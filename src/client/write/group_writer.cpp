@@ -178,8 +178,8 @@ std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) con
   if (batch.last_code == ReplyCode::kOk) {
     return Status{ErrorCode::kTimeout, fmt::format("the primary of row {} has not answered{}", row, cause)};
   }
-  if (batch.last_code == ReplyCode::kDiskFull)
-    return source.describe_rejection(index, {.code = batch.last_code});
+  if (batch.last_code == ReplyCode::kDiskFull || batch.last_code == ReplyCode::kFullDiskAwaitsEviction)
+    return source.describe_rejection(index, {.code = ReplyCode::kDiskFull});
   if (batch.last_code == ReplyCode::kLaterIncarnation) {
     return Status{ErrorCode::kUnavailable,
                   fmt::format("group {}, which stores row {}, has not learned of the table's last restore",

@@ -128,7 +128,10 @@ bool Follower::is_valid_fence(const Fence& fence) const {
 bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   if (!is_valid_fence(fence)) return false;
   const ReplicaState& state = context_.state;
-  if (fence.view.epoch <= context_.get_epoch()) {
+  // A notice on a new connection can overtake the Fences of earlier views, and have a later catalog.
+  const bool precedes_notice =
+      fence.view.epoch <= notice_lineage_.epoch && !have_diverged(fence.view.get_lineage(), notice_lineage_);
+  if (fence.view.epoch <= context_.get_epoch() || precedes_notice) {
     BATCHSTORE_PROBE("server.old_fence_refused");
     monitor_.send_probe_reply(connection);
     return true;
@@ -214,12 +217,13 @@ bool Follower::refuse_for_old_store(ConnectionId connection, const Fence& fence)
 
 void Follower::handle_catalog_notice(const CatalogNotice& notice) {
   const Catalog& catalog = context_.state.get_tables().get_catalog();
-  if (context_.get_epoch() == 0 || notice.epoch < context_.get_epoch() ||
+  if (context_.get_epoch() == 0 || notice.lineage.epoch < context_.get_epoch() ||
       (notice.catalog.generation <= catalog.generation && !context_.state.keeps_dropped_snapshot()) ||
       !is_descendant(notice.catalog, catalog, context_.environment.config.own_pool)) {
     return;
   }
   BATCHSTORE_PROBE("server.catalog_adopted_while_out");
+  notice_lineage_ = notice.lineage;
   leave_group(notice.catalog);
 }
 

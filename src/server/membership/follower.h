@@ -56,6 +56,7 @@ class Follower {
   // Set once a view of that history has shown that the store is old. Later ones may no longer show it.
   std::optional<uint64_t> refused_history_id_;
   ConnectionId refused_connection_ = 0;  // Of the last such view.
+  Lineage notice_lineage_;               // Of the last CatalogNotice that was adopted.
   ServerStatus status_;
   FollowerState session_;
   RoundGate gate_;

@@ -40,7 +40,8 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   for (const RowWrite& write : request.writes) {
     const ReplyCode code =
         operation_code == ReplyCode::kOk ? check_write(context_, request.operation, write) : operation_code;
-    if (code == ReplyCode::kDiskFull) {  // The acknowledgement of an earlier attempt needs no space.
+    // The acknowledgement of an earlier attempt needs no space.
+    if (code == ReplyCode::kDiskFull || code == ReplyCode::kFullDiskAwaitsEviction) {
       if (const auto version = context_.state.get_ledger().get_history().find_version(write.request_id)) {
         intake_.send_result(connection, {.request_id = write.request_id, .version = *version});
         continue;

@@ -69,7 +69,9 @@ ReplyCode check_row(const ServerContext& context, const RowKey& key) {
   // A table that has moved stores no write, so no holder can keep it from sending its writers on.
   if (table->spec.has_moved()) return ReplyCode::kOk;
   const PositionSet holders = state.get_tables().get_holders(key);
-  if (holders.intersects(context.session.get_admission().full_disks)) return ReplyCode::kDiskFull;
+  if (const WriteAdmission& admission = context.session.get_admission();
+      holders.intersects(admission.full_disks))
+    return admission.do_full_disks_await_eviction ? ReplyCode::kFullDiskAwaitsEviction : ReplyCode::kDiskFull;
   return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
 }
 

@@ -62,5 +62,24 @@ TEST_P(DiscardedCatalog, PreventsNoTakeover) {
   EXPECT_EQ(put_value(ids_, 3), ErrorCode::kOk);
 }
 
+// A FENCE on a connection that the leader has replaced can have an earlier catalog than a later notice.
+using OvertakenFence = CatalogScenario;
+
+TEST_F(OvertakenFence, IsNoSignOfADiscardedCatalog) {
+  start_cluster({});
+  const ServerNode& server = cluster_->servers[0];
+  intercept_frames(MessageType::kFence, FrameAction::kHold, server.get_name());
+  ASSERT_TRUE(create_table("first").ok());
+  cluster_->request_drain(0, true);
+  ASSERT_TRUE(create_table("second").ok());
+  wait_until([&] { return get_probe_count("server.catalog_adopted_while_out") != 0; });
+  cluster_->set_frame_hook(nullptr);
+  run_for(1s);
+  EXPECT_GT(get_probe_count("server.old_fence_refused"), 0U);
+  EXPECT_THAT(cluster_->find_leader(0)->get_status().diverged_servers, testing::IsEmpty());
+  cluster_->request_drain(0, false);
+  EXPECT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

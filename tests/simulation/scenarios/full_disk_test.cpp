@@ -86,19 +86,17 @@ TEST_F(FullDisk, OfOneServerFailsNoWriteWhileTheOthersAreLow) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
-// Expected to fail: a leader that cannot store the eviction announces the full disk, so the write does not
-// wait.
+// A write waits for the eviction, and names the full disk if its timeout expires first.
 TEST_F(FullDisk, OfOneServerFailsNoWriteDuringAShortEtcdOutage) {
   cluster_->world.metadata.is_available = false;
   SimulatedDisk& full_disk = cluster_->servers[get_plain_server(kRow)].get_disk();
   full_disk.get_behavior().capacity_bytes = full_disk.get_allocated_bytes();
   run_for(3s);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, {kRow}, 0, 1s)), ErrorCode::kDiskFull);
   const PendingCall write = start_write(WriteKind::kPut, {kRow});
   run_for(1s);
   cluster_->world.metadata.is_available = true;
-  const ErrorCode code = wait_for_call(write);
-  EXPECT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kDiskFull));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
   run_for(5s);
   write_row(WriteKind::kPut, kRow);
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
