@@ -108,6 +108,24 @@ void SimulatedCluster::request_drain(ServerId server, bool is_drained) {
   }
 }
 
+ClusterConfig SimulatedCluster::make_config_without_group(GroupId group) const {
+  ClusterConfig result = config;
+  result.removed_groups = {group};
+  ++result.address_revision;
+  for (auto* nodes : {&result.servers, &result.coordinators}) {
+    for (NodeConfig& node : *nodes) node.is_removed = node.group == group;
+  }
+  return result;
+}
+
+void SimulatedCluster::stop_group(GroupId group) {
+  stopped_group_ = group;
+  for (size_t index = 0; index < coordinators.size(); ++index) {
+    if (config.coordinators[index].group == group) coordinators[index].lose_power();
+  }
+  for (const ServerId id : list_servers(group)) servers[id].lose_power();
+}
+
 void SimulatedCluster::set_frame_hook(FrameHook hook) {
   hook_ = std::move(hook);
   world.links.retry_held_frames();
@@ -138,6 +156,7 @@ bool SimulatedCluster::wait_until_quiescent(Duration timeout) {
 
 std::optional<std::string> SimulatedCluster::find_obstacle(bool requires_quiescence) {
   for (GroupId group = 0; group < config.group_count; ++group) {
+    if (group == stopped_group_) continue;
     const CoordinatorNode* leader = find_leader(group);
     if (leader == nullptr) return fmt::format("group {} has no leader", group);
     const CoordinatorStatus group_status = leader->get_status();

@@ -34,6 +34,10 @@ class SimulatedCluster {
   Catalog get_catalog() const;
   // Sends a DrainRequest to each coordinator of the server's group, once.
   void request_drain(ServerId server, bool is_drained);
+  // Returns the file that the remaining coordinators get when `group` is removed.
+  ClusterConfig make_config_without_group(GroupId group) const;
+  // Cuts the power of the group's nodes. The waits below then ignore the group.
+  void stop_group(GroupId group);
   // Like Links::set_frame_hook, which the cluster uses itself.
   void set_frame_hook(FrameHook hook);
 
@@ -75,6 +79,7 @@ class SimulatedCluster {
   std::optional<std::string> find_obstacle(bool requires_quiescence);
 
   FrameHook hook_;
+  std::optional<GroupId> stopped_group_;
 };
 
 }  // namespace batchstore::simulation

@@ -18,19 +18,11 @@ class GroupRemoval : public CatalogScenario, public ::testing::WithParamInterfac
 
   // None of the group's nodes remains to announce its removal.
   void remove_group() {
-    ClusterConfig config = cluster_->config;
-    config.removed_groups = {0};
-    ++config.address_revision;
-    for (auto* nodes : {&config.servers, &config.coordinators}) {
-      for (NodeConfig& node : *nodes) node.is_removed = node.group == 0;
-    }
+    const ClusterConfig config = cluster_->make_config_without_group(0);
     for (size_t index = 0; index < config.coordinators.size(); ++index) {
-      CoordinatorNode& node = cluster_->coordinators[index];
-      config.coordinators[index].is_removed ? node.lose_power() : node.restart_with_config(config);
+      if (!config.coordinators[index].is_removed) cluster_->coordinators[index].restart_with_config(config);
     }
-    for (ServerId id = 0; id < config.servers.size(); ++id) {
-      if (config.servers[id].is_removed) cluster_->servers[id].lose_power();
-    }
+    cluster_->stop_group(0);
   }
 };
 

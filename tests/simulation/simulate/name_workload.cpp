@@ -32,7 +32,7 @@ void NameWorkload::start_publisher_step(ClientNode& client, Duration timeout, St
   if (publication_.renames.size() < kNameCount) {
     auto on_table = [this, on_complete = std::move(on_complete)](const Result<TableSpec>& table) mutable {
       if (table.ok()) {
-        versions_[table->id] = next_version_;
+        versions_[table->get_origin_id()] = next_version_;
         publication_.renames.push_back({*table, kNamePrefix + std::to_string(publication_.renames.size())});
       }
       on_complete(table.get_status());
@@ -42,20 +42,22 @@ void NameWorkload::start_publisher_step(ClientNode& client, Duration timeout, St
                                  cluster_.config.get_pool(cluster_.draw_active_pool()).pool_name);
   }
   spdlog::info("publishing version {}", next_version_);
-  client.start_command(publication_, timeout,
-                       [this, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
-                         if (catalog.ok()) acknowledged_version_ = next_version_;
-                         for (size_t index = bindings_.size(); catalog.ok() && index < kNameCount; ++index)
-                           bindings_.emplace_back(*catalog->find_table(publication_.renames[index].table.id),
-                                                  nullptr, true);
-                         // After an unknown outcome, the publisher repeats the call or goes on to the next
-                         // version.
-                         if (catalog.ok() || random_.draw_boolean(0.5)) {
-                           ++next_version_;
-                           publication_.renames.clear();
-                         }
-                         on_complete(catalog.get_status());
-                       });
+  client.start_command(
+      publication_, timeout,
+      [this, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+        if (catalog.ok()) acknowledged_version_ = next_version_;
+        for (size_t index = bindings_.size(); catalog.ok() && index < kNameCount; ++index)
+          bindings_.emplace_back(
+              *std::ranges::find(catalog->tables, publication_.renames[index].new_name, &TableSpec::name),
+              nullptr, true);
+        // After an unknown outcome, the publisher repeats the call or goes on to the next
+        // version.
+        if (catalog.ok() || random_.draw_boolean(0.5)) {
+          ++next_version_;
+          publication_.renames.clear();
+        }
+        on_complete(catalog.get_status());
+      });
 }
 
 void NameWorkload::start_reader_step(ClientNode& client, Duration timeout, StatusCallback on_complete) {
@@ -93,8 +95,8 @@ void NameWorkload::refresh_bindings(const std::shared_ptr<Lookup>& lookup) {
 
 void NameWorkload::finish_lookup(const std::shared_ptr<Lookup>& lookup) {
   if (lookup->status.code == ErrorCode::kNotFound) return refresh_bindings(lookup);
-  const uint32_t first_version = versions_.at(lookup->parts.front().spec->id);
-  const uint32_t last_version = versions_.at(lookup->parts.back().spec->id);
+  const uint32_t first_version = versions_.at(lookup->parts.front().spec->get_origin_id());
+  const uint32_t last_version = versions_.at(lookup->parts.back().spec->get_origin_id());
   if (lookup->status.ok() && (first_version != last_version || first_version < lookup->min_version)) {
     cluster_.monitor.report_violation(
         fmt::format("a lookup by names read the versions {} and {} after version {} was acknowledged",

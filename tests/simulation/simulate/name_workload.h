@@ -33,7 +33,7 @@ class NameWorkload {
   uint32_t next_version_ = 1;
   uint32_t acknowledged_version_ = 0;
   uint32_t staging_name_count_ = 0;
-  std::map<TableId, uint32_t> versions_;
+  std::map<uint64_t, uint32_t> versions_;      // By origin id.
   std::deque<client::TableBinding> bindings_;  // Empty until the first acknowledgement.
 };
 

@@ -85,6 +85,20 @@ bool run_fault_free_phase(SimulatedCluster& cluster, Workload& workload) {
   return check_histories(cluster);
 }
 
+// The group is retired in a further phase, unless the faults prevent that. Its nodes are removed under load.
+bool finish_group_removal(SimulatedCluster& cluster, Workload& workload,
+                          absl::FunctionRef<bool()> run_next_phase) {
+  GroupRemoval& removal = *workload.get_group_removal();
+  ClientNode& client = cluster.clients.front();
+  if (!removal.empty_group(client) || !run_next_phase() || !removal.retire_group(client)) return false;
+  spdlog::info("phase without the removed group");
+  workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, /*must_reads_succeed=*/true});
+  removal.remove_nodes();
+  run_faults(cluster, cluster.world.events.get_random().draw_duration(1s, 3s));
+  return workload.stop_workers() && check_stored_symbols(cluster, client) &&
+         workload.check_optimizer_state(client) && workload.check_writes_succeed();
+}
+
 // Stops a minority of each group's first members before the first epoch. An import could exceed the eviction
 // limit, so the table is created.
 bool start_degraded(SimulatedCluster& cluster, Workload& workload) {
@@ -146,11 +160,15 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
           ? start_degraded(cluster, workload) && run_phase(cluster, workload, expansion, archive, kOutage)
           : start_in_sync(cluster, workload) &&
                 (!random.draw_boolean(0.25) || run_fault_free_phase(cluster, workload));
-  for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
+  const auto run_next_phase = [&] {
     const FaultMode mode =
         random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable, kOutage});
-    is_passing = run_phase(cluster, workload, expansion, archive, options.mode.value_or(mode));
-  }
+    return run_phase(cluster, workload, expansion, archive, options.mode.value_or(mode));
+  };
+  for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count)
+    is_passing = run_next_phase();
+  if (is_passing && workload.get_group_removal() != nullptr)
+    finish_group_removal(cluster, workload, run_next_phase);
   return {cluster.monitor.get_violation().value_or(""), cluster.world.events.get_digest(),
           count_successful_operations(cluster), cluster.world.events.get_time()};
 }

@@ -83,7 +83,10 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
                                                    : cluster.add_client(draw_client_options(random_));
     workers_.push_back({.client = &client, .max_think_time = 3s, .reads_in_bulk = true});
   }
-  if (random_.draw_boolean(0.4)) {
+  if (!has_added_group && cluster.config.group_count > 1 && random_.draw_boolean(0.15)) {
+    removal_.emplace(cluster);
+    workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .removes_group = true});
+  } else if (random_.draw_boolean(0.4)) {  // A snapshot would prevent the removal.
     workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .manages_snapshots = true});
   }
   has_migrations_ = (has_added_group || cluster.config.count_pools() > 1) && random_.draw_boolean(0.7);
@@ -91,6 +94,7 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
     workers_.push_back(
         {.client = &cluster.clients[random_.draw_index(2)], .max_think_time = 1s, .migrates_tables = true});
   }
+  has_migrations_ |= removal_.has_value();
   if (random_.draw_boolean(cluster.config.group_count > 1 ? 0.4 : 0.05)) {
     workers_.push_back({.client = &cluster.clients.front(), .max_think_time = 1s, .publishes_names = true});
     for (int count = 0; count < 2; ++count)
@@ -139,6 +143,11 @@ void Workload::schedule_call(Worker& worker) {
     const Duration timeout = random_.draw_log_duration(options_.min_timeout, options_.max_timeout);
     Target& target = targets_[random_.draw_index(targets_.size())];
     if (worker.migrates_tables) return start_migration(worker, target);
+    if (worker.removes_group) {
+      return removal_->start_step(
+          *worker.client, timeout, [this] { return is_running_; },
+          [this, &worker](const Status&) { schedule_call(worker); });
+    }
     if (worker.manages_tables) return start_table_change(worker, timeout);
     if (worker.publishes_names || worker.follows_names) {
       auto on_complete = [this, &worker](const Status&) { schedule_call(worker); };

@@ -1,7 +1,9 @@
 // Closed-loop workers that read and write hot rows and hot stripes, one that creates, imports and drops
-// tables, one that uses snapshots, one that migrates tables, and some that use an optimizer state.
+// tables, one that uses snapshots, one that migrates tables, one that removes a group, and some that use an
+// optimizer state.
 #pragma once
 
+#include "simulation/simulate/group_removal.h"
 #include "simulation/simulate/name_workload.h"
 #include "simulation/simulate/snapshot_workload.h"
 #include "simulation/simulate/state_workload.h"
@@ -32,6 +34,9 @@ class Workload {
   bool check_snapshots(ClientNode& client) { return snapshots_.check_snapshots(client); }
   bool check_snapshot_symbols(ClientNode& client) { return snapshots_.check_symbols(client); }
 
+  // Null unless this seed removes a group.
+  GroupRemoval* get_group_removal() { return removal_ ? &*removal_ : nullptr; }
+
   std::pair<GroupId, PositionSet> draw_hot_row_holders();
   // Abandons the client's calls, and empties its cache.
   void restart_client(ClientNode& client);
@@ -52,6 +57,7 @@ class Workload {
     bool publishes_names = false;
     bool follows_names = false;
     bool migrates_tables = false;
+    bool removes_group = false;
     std::vector<const RecordedTable*> tables;  // Of the read or write in progress.
   };
   struct Target {
@@ -92,6 +98,7 @@ class Workload {
                                 });
                               }};
   std::optional<StateWorkload> state_;
+  std::optional<GroupRemoval> removal_;
   NameWorkload names_{cluster_};
   std::vector<uint64_t> dropped_tables_;  // By origin id.
   bool has_migrations_ = false;
