@@ -34,6 +34,7 @@ CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
 Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
     : store_(store),
       min_log_bytes_(min_log_bytes),
+      generation_limit_bytes_(get_max_generation_bytes()),
       stagger_factor_(draw_stagger_factor(store.runtime)),
       last_size_(last_size),
       stored_pending_bytes_(last_size.pending_bytes),
@@ -43,6 +44,7 @@ Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, Chec
 
 void Checkpointer::record_change() {
   last_change_time_ = store_.runtime.get_time();
+  generation_limit_bytes_ = std::max(generation_limit_bytes_, get_max_generation_bytes());
   if (!idle_timer_->is_set()) idle_timer_->set_deadline(last_change_time_ + kIdleWriteDelay);
   schedule_if_due();
 }
@@ -76,8 +78,12 @@ uint64_t Checkpointer::get_max_generation_bytes() const {
   return std::max({kDefaultMaxGenerationBytes, 3 * min_log_bytes_, get_slot_map_log_bytes()});
 }
 
+uint64_t Checkpointer::get_log_limit_bytes() const {
+  return std::max(previous_generation_limit_bytes_, generation_limit_bytes_);
+}
+
 bool Checkpointer::is_log_full() const {
-  return previous_generation_bytes_ + store_.log.get_generation_bytes() >= get_max_generation_bytes() * 3 / 2;
+  return previous_generation_bytes_ + store_.log.get_generation_bytes() >= get_log_limit_bytes() * 3 / 2;
 }
 
 bool Checkpointer::is_due() const {
@@ -125,11 +131,13 @@ void Checkpointer::start_checkpoint() {
   const auto size = std::make_shared<CheckpointSize>();
   if (std::exchange(needs_compaction_, false)) BATCHSTORE_PROBE("storage.compaction");
   previous_generation_bytes_ = store_.log.get_generation_bytes();
-  const LogStart log_start = store_.log.start_generation(2 * get_max_generation_bytes());
+  previous_generation_limit_bytes_ = std::exchange(generation_limit_bytes_, get_max_generation_bytes());
+  const LogStart log_start = store_.log.start_generation(2 * get_log_limit_bytes());
   store_.buffer.run_after_flush(
       [this, state = std::move(state), log_start, size, file = std::shared_ptr<File>()]() mutable {
-        BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
-        if (state.emit_records != nullptr) {  // Otherwise an earlier attempt has written the file.
+        // Otherwise an earlier attempt has written the file, with the deferred writes of its own sync_files.
+        if (state.emit_records != nullptr) {
+          BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
           BATCHSTORE_ASSIGN_OR_RETURN(
               *size, write_checkpoint(store_.directory, kNextCheckpointName, state,
                                       store_.symbol_files.get_deferred_writes(), log_start, file));
@@ -146,6 +154,7 @@ void Checkpointer::start_checkpoint() {
         is_running_ = false;
         cloned_bytes_ = 0;
         previous_generation_bytes_ = 0;
+        previous_generation_limit_bytes_ = 0;
         for (Callback& on_durable : waiters) store_.log.sync(std::move(on_durable));
         schedule_if_due();
       });

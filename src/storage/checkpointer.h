@@ -57,6 +57,9 @@ class Checkpointer {
   // Returns the log size over which the cost of copying the slot map to a checkpoint is spread.
   uint64_t get_slot_map_log_bytes() const;
   uint64_t get_max_generation_bytes() const;
+  // Returns the highest get_max_generation_bytes since the start of the log. A drop shrinks the slot map at
+  // once, but the log only at the end of a checkpoint.
+  uint64_t get_log_limit_bytes() const;
   bool is_due() const;
   void schedule_if_due();
   uint64_t estimate_compaction_gain() const;
@@ -65,7 +68,10 @@ class Checkpointer {
 
   const StoreParts store_;
   const uint64_t min_log_bytes_;
-  uint64_t previous_generation_bytes_ = 0;  // Until the running checkpoint has replaced them.
+  uint64_t generation_limit_bytes_;  // The highest get_max_generation_bytes during this generation.
+  // These are 0 unless a checkpoint is running.
+  uint64_t previous_generation_limit_bytes_ = 0;
+  uint64_t previous_generation_bytes_ = 0;
   double stagger_factor_;        // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t imported_bytes_ = 0;  // Since the last capture.
   uint64_t cloned_bytes_ = 0;

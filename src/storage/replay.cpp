@@ -59,14 +59,17 @@ class Replayer {
   // A checkpoint is written after the files of its symbols are durable.
   absl::Status find_missing_files() {
     BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.list_files());
-    const absl::btree_set<std::string> existing_names(names.begin(), names.end());
+    existing_names_ = {names.begin(), names.end()};
     for (const auto& [id, table] : index_.get_tables()) {
-      for (const auto& [instance, segment] : table.list_segments()) {
-        const std::string name = get_segment_name(instance, segment);
-        if (!existing_names.contains(name)) missing_files_.emplace(instance, name);
-      }
+      for (const InstanceKey& segment : table.list_segments()) require_segment(segment);
     }
     return absl::OkStatus();
+  }
+
+  void require_segment(const InstanceKey& segment) {
+    if (!required_segments_.insert(segment).second) return;
+    const std::string name = get_segment_name(segment.first, segment.second);
+    if (!existing_names_.contains(name)) missing_files_.emplace(segment.first, name);
   }
 
   absl::Status replay_log(const CheckpointInfo& checkpoint, LogPosition& position) {
@@ -126,8 +129,12 @@ class Replayer {
                                     {write->index_entry.tag, write->symbol, write->is_original});
       if (!write->record.empty()) replay_record_(write->record);
     } else if (const auto* map = std::get_if<MapSymbolEntry>(&entry)) {
-      if (const TableIndex* table = map->symbol.empty() ? nullptr : find_intact_table(map->table))
+      if (map->symbol.empty()) {  // The file of a staged symbol is durable before its entry.
+        const CreateTableEntry& definition = index_.find_table(map->table)->get_definition();
+        require_segment(locate_mapped_slot(definition, map->mapped.slot).segment);
+      } else if (const TableIndex* table = find_intact_table(map->table)) {
         last_batch_writes_.add_slot(table->make_slot_address(*map), {map->mapped.tag, map->symbol});
+      }
       if (!map->record.empty()) replay_record_(map->record);
     } else if (const auto* deferred = std::get_if<DeferredWriteEntry>(&entry)) {
       if (symbol_files_ != nullptr)
@@ -164,6 +171,8 @@ class Replayer {
   SymbolFiles* symbol_files_;
   StoreIndex& index_;
   absl::FunctionRef<void(Bytes)> replay_record_;
+  absl::btree_set<std::string> existing_names_;  // Before the log is replayed.
+  absl::btree_set<InstanceKey> required_segments_;
   absl::btree_map<uint64_t, std::string> missing_files_;  // One name for each table instance.
   uint64_t checkpoint_generation_ = 0;
   BatchLocation last_batch_;

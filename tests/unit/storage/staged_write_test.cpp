@@ -1,4 +1,6 @@
 // Mapped symbols, and writes that reach their slots before the log.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "unit/storage/store_fixture.h"
@@ -250,6 +252,110 @@ TEST_F(StagedWriteTest, AMissingFileOfExtraSlotsIsDataLoss) {
   close_store();
   ASSERT_TRUE(disk.remove_random_file("symbols-"));
   EXPECT_TRUE(absl::IsDataLoss(reopen_store()));
+}
+
+// No checkpoint names the file, and the log has no copy of its symbols.
+TEST_F(StagedWriteTest, AMissingFileThatOnlyTheLogNamesIsDataLossUntilItIsRestored) {
+  options.checkpoint_log_bytes = 64 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  rewrite_table(kCreatedShape, 1);
+  ASSERT_EQ(observer.checkpoint_count, 0);
+  restart_process();
+  const std::string name = disk.list_files("symbols-").at(0);
+  ASSERT_TRUE(files->rename_file(name, "moved").ok());
+  ASSERT_TRUE(absl::IsDataLoss(reopen_store()));
+  ASSERT_TRUE(files->rename_file("moved", name).ok());
+  ASSERT_TRUE(reopen_store().ok());
+  expect_tags(kCreatedShape, 1);
+}
+
+TEST_F(StagedWriteTest, TheFileOfADroppedTableIsNotMissing) {
+  options.checkpoint_log_bytes = 64 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  rewrite_table(kCreatedShape, 1);
+  store->drop_table(kCreatedShape.id);
+  ASSERT_TRUE(wait_until([&] { return disk.list_files("symbols-").empty(); }));
+  ASSERT_EQ(observer.checkpoint_count, 0);
+  reopen_after_power_loss();
+}
+
+// The first attempt writes deferred bytes to the checkpoint, and the second finds their block readable.
+TEST_F(StagedWriteTest, ARetriedCheckpointWithDeferredWritesDamagesNoStagedSymbol) {
+  options.checkpoint_log_bytes = 64 << 20;
+  for (StripeId stripe = 0; stripe < 10; ++stripe) write_symbol(kCreatedShape, stripe, 1);
+  wait_until_idle();
+  reopen_after_power_loss();
+  const std::string name = disk.list_files("symbols-").at(0);
+  disk.make_block_unreadable(name, 0);
+  write_symbol(kCreatedShape, 0, 2);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 0, 3));
+  write_batch();
+  wait_until_idle();
+  ASSERT_TRUE(import_symbols(kImportedShape, 0, {1}));
+  // The installation must copy the deleted file, and lacks the space for that.
+  bool is_removed = false;
+  disk.set_operation_hook([&] {
+    if (!is_removed) {
+      is_removed = disk.remove_random_file("next-checkpoint");
+    } else if (!disk.list_files("next-checkpoint").empty()) {
+      disk.get_behavior().capacity_bytes = 0;
+    }
+  });
+  ASSERT_FALSE(sync_imports(kImportedShape));
+  disk.set_operation_hook(nullptr);
+  disk.make_blocks_readable(name);
+  disk.get_behavior().capacity_bytes = 1 << 30;  // Without spare space, the vacated slot is reused.
+  store->get_space();
+  events.run_for(1s);
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 20, 4));
+  write_batch();
+  reopen_after_power_loss();
+  EXPECT_EQ(read_symbol(kCreatedShape, 0), 3);
+  EXPECT_EQ(read_symbol(kCreatedShape, 20), 4);
+}
+
+// Expected to fail: one thread writes both, and a checkpoint has 16 bytes for each mapped symbol.
+TEST_F(StagedWriteTest, ABatchDoesNotWaitForASlowCheckpoint) {
+  ASSERT_TRUE(import_symbols(kImportedShape, 0, {1}));
+  wait_until_idle();
+  disk.get_behavior().write_job_delay = 5s;
+  store->sync_imports(kImportedShape.id, [] {});
+  events.run_for(100ms);
+  disk.get_behavior().write_job_delay = {};
+  ASSERT_TRUE(stage_symbol(kCreatedShape, 5, 1));
+  start_batch();
+  events.run_for(kStagedWriteTimeout / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_count_, 1), "delivered_count_");
+  wait_until_idle();
+  EXPECT_EQ(read_symbol(kCreatedShape, 5), 1);
+}
+
+// The log's limit follows the size of the slot map, and the drop starts a checkpoint.
+TEST_F(StagedWriteTest, TheDropOfALargeMappedTableDoesNotBlockTheLog) {
+  constexpr TableShape kSparseShape{4, 8, 1, 1 << 20};
+  options.checkpoint_log_bytes = 16 << 20;
+  options.slot_map_bytes = 512 << 20;
+  ASSERT_TRUE(sync_store());
+  ASSERT_TRUE(reopen_store().ok());
+  store->create_table(kSparseShape);
+  for (StripeId stripe = 0; stripe < 320'000; ++stripe)
+    store->write_symbol(kSparseShape.id, stripe, 1, make_symbol(1, kSparseShape.symbol_bytes), {});
+  const Buffer record = make_symbol(1, 1 << 20);
+  while (disk.get_file_bytes("log-") < 100 << 20) {
+    store->append_record(record);
+    ASSERT_TRUE(sync_store());
+  }
+  ASSERT_EQ(observer.checkpoint_count, 0);
+  disk.get_behavior().write_job_delay = 10s;
+  store->drop_table(kSparseShape.id);
+  ASSERT_TRUE(wait_until([&] { return observer.checkpoint_count == 1; }));
+  EXPECT_FALSE(store->is_log_full());
+  store->append_record(record);
+  EXPECT_TRUE(sync_store());
+  wait_until_idle();
+  EXPECT_LT(disk.get_file_bytes("log-"), 4 << 20);
 }
 
 }  // namespace
