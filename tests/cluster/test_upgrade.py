@@ -2,6 +2,7 @@
 
 import shutil
 import tarfile
+import time
 
 import batchstore
 import numpy as np
@@ -62,6 +63,34 @@ def test_every_row_survives_the_upgrade_and_later_writes(old_cluster):
     old_cluster.run_command("up")
     old_cluster.run_command("stop-node", "server-1", "server-2", "server-7", "server-8")
     assert_tables_equal(old_cluster, expected_tables)
+
+
+def count_staged_bytes(cluster):
+    """Returns the size of the extra slots of tables with dense buckets, which only staged folds write."""
+    paths = cluster.directory.glob("nodes/*/data/symbols-*-extra0")
+    return sum(
+        path.stat().st_size for path in paths if path.with_name(path.name.replace("extra", "")).exists()
+    )
+
+
+def test_staged_folds_into_the_old_stores_lose_no_row(old_cluster):
+    expected_tables = load_expected_tables(old_cluster)
+    for _ in range(2):  # The second start frees the vacated slots.
+        old_cluster.run_command("up")
+        assert_tables_equal(old_cluster, expected_tables)
+        with batchstore.connect(old_cluster.cluster_file) as client:
+            names = [table.name for table in client.list_tables() if not table.is_snapshot]
+            start_time = time.monotonic()
+            # Folds are staged while a server retains many deltas.
+            while time.monotonic() < start_time + 3 or count_staged_bytes(old_cluster) == 0:
+                assert time.monotonic() < start_time + 60, "no fold was staged within 60 s"
+                for name in names:
+                    client.open_table(name).add(range(150), np.ones((150, 8)))
+                    expected_tables[name][:150] += 1
+        old_cluster.run_command("down")
+    old_cluster.run_command("up")
+    assert_tables_equal(old_cluster, expected_tables)
+    assert [node["symbols_repaired"] for node in old_cluster.list_nodes(state="in_sync")] == [0] * 14
 
 
 def test_a_cold_copy_of_the_old_release_is_adopted(old_cluster):

@@ -1,5 +1,4 @@
 // Trap: a table that was created with one row has buckets of one stripe, however large it grows.
-// Most tests exhaust the slot map, as a large table does, so that the symbols need index pages.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -34,20 +33,32 @@ class GrownTable : public SnapshotScenario {
   }
 };
 
-TEST_F(GrownTable, NeedsNoBucketSummaryForEachSymbol) {
-  start_cluster({.limits = {.deduplication_capacity = 16, .slot_map_bytes = 1}});
+// The parameter is slot_map_bytes. The default maps all symbols, and 1 leaves them to index pages.
+class GrownTableWithSlotMap : public GrownTable, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static bool maps_symbols() { return GetParam() == 0; }
+  // Omits the 16 bytes of each mapped symbol.
+  double measure_summary_bytes_per_symbol() {
+    return measure_checkpoint_bytes_per_symbol() - (maps_symbols() ? 16 : 0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(SlotMapBytes, GrownTableWithSlotMap, testing::Values(0, 1));
+
+TEST_P(GrownTableWithSlotMap, NeedsNoBucketSummaryForEachSymbol) {
+  start_cluster({.limits = {.deduplication_capacity = 16, .slot_map_bytes = GetParam()}});
   write_grown_table(60000);
-  EXPECT_LT(measure_checkpoint_bytes_per_symbol(), 2);
+  EXPECT_LT(measure_summary_bytes_per_symbol(), 2);
 }
 
 // Expected to fail: a server holds only 3 of every 60 stripes of an extension's bucket.
-TEST_F(GrownTable, NeedsFewBucketSummariesOnManyReplicas) {
+TEST_P(GrownTableWithSlotMap, NeedsFewBucketSummariesOnManyReplicas) {
   start_cluster({.code = "replica3",
                  .layout_server_count = 60,
-                 .limits = {.deduplication_capacity = 16, .slot_map_bytes = 1}});
+                 .limits = {.deduplication_capacity = 16, .slot_map_bytes = GetParam()}});
   write_grown_table(140000);
-  const double bytes_per_symbol = measure_checkpoint_bytes_per_symbol();
-  EXPECT_LT(bytes_per_symbol, 8);
+  const double bytes_per_symbol = measure_summary_bytes_per_symbol();
+  EXPECT_LT(bytes_per_symbol, maps_symbols() ? 9 : 8);  // A bucket's slot map has a header.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_per_symbol, 2), "bytes_per_symbol");
 }
 
@@ -65,8 +76,8 @@ TEST_F(GrownTable, ACatchUpRepairsOnlyTheChangedSymbols) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
-TEST_F(GrownTable, UnreadableIndexPagesAreRepaired) {
-  start_cluster({.timing = {.scrub_period = 10s}, .limits = {.slot_map_bytes = 1}});
+TEST_P(GrownTableWithSlotMap, UnreadableBlocksAreRepaired) {
+  start_cluster({.timing = {.scrub_period = 10s}, .limits = {.slot_map_bytes = GetParam()}});
   write_grown_table(3000);
   ServerNode& server = cluster_->servers[0];
   for (const std::string& name : server.get_disk().list_files("symbols-")) {
@@ -74,8 +85,9 @@ TEST_F(GrownTable, UnreadableIndexPagesAreRepaired) {
       server.get_disk().make_block_unreadable(name, block_index);
   }
   run_for(40s);
-  EXPECT_GT(get_probe_count("storage.lost_tags"), 0);
+  EXPECT_EQ(get_probe_count("storage.lost_tags") == 0, maps_symbols());
   const uint64_t corrupt_count = server.get_status().corrupt_symbols;
+  EXPECT_GT(corrupt_count, 0);
   run_for(20s);
   EXPECT_EQ(server.get_status().corrupt_symbols, corrupt_count);
   for (const ServerId id : {1, 2, 3}) cluster_->servers[id].crash();

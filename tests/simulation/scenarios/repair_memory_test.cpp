@@ -5,11 +5,15 @@
 namespace batchstore::simulation {
 namespace {
 
-using RepairMemory = SnapshotScenario;
+// The parameter is slot_map_bytes. The default maps all symbols, so that the blocks have slots instead of
+// index pages.
+class RepairMemory : public SnapshotScenario, public testing::WithParamInterface<uint64_t> {};
 
-TEST_F(RepairMemory, UnreadableIndexPagesOfSeveralTablesWithLargeRowsAreRepaired) {
+INSTANTIATE_TEST_SUITE_P(SlotMapBytes, RepairMemory, testing::Values(0, 1));
+
+TEST_P(RepairMemory, UnreadableIndexPagesOfSeveralTablesWithLargeRowsAreRepaired) {
   constexpr size_t kRowCount = 12'288;
-  start_cluster({.code = "replica3", .limits = {.slot_map_bytes = 1}});
+  start_cluster({.code = "replica3", .limits = {.slot_map_bytes = GetParam()}});
   std::vector<std::pair<TableSpec, int64_t>> first_rows;
   for (const char* name : {"first", "second", "third", "fourth"}) {
     const auto start_creation = [&](TableCallback on_complete) {
@@ -29,9 +33,10 @@ TEST_F(RepairMemory, UnreadableIndexPagesOfSeveralTablesWithLargeRowsAreRepaired
   ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
   ServerNode& server = cluster_->servers[0];
   server.crash();
+  // The index page of a full bucket follows its first 128 slots.
+  const uint64_t first_block_index = GetParam() == 0 ? 0 : 2048;
   for (const std::string& name : server.get_disk().list_files("symbols-")) {
-    // The index page of a full bucket follows its first 128 slots.
-    for (uint64_t block_index = 2048; block_index < 2072; ++block_index)
+    for (uint64_t block_index = first_block_index; block_index < first_block_index + 24; ++block_index)
       server.get_disk().make_block_unreadable(name, block_index);
   }
   server.start();
@@ -41,7 +46,11 @@ TEST_F(RepairMemory, UnreadableIndexPagesOfSeveralTablesWithLargeRowsAreRepaired
     start_put({id}, 2);
   }
   run_for(30s);
-  EXPECT_GE(get_probe_count("storage.lost_tags"), 4);
+  EXPECT_GE(get_probe_count(GetParam() == 0 ? "storage.read_error" : "storage.lost_tags"), 4);
+  for (const auto& [table, id] : first_rows) {
+    ids_ = {id};
+    EXPECT_EQ(read_values(table), std::vector<float>(table.options.dimension, 2));
+  }
   EXPECT_EQ(server.get_status().pending_repairs, 0);
 }
 

@@ -13,7 +13,7 @@ using enum StoreChange::Kind;
 const std::vector<TableShape> kShapes = {
     {1, 28, 16, 60}, {2, 1300, 4, 1000}, {3, 4240, 256, uint64_t{1} << 36U, /*is_dense=*/true}};
 
-enum class Faults : uint8_t { kCrashes, kCrashesAndDamage, kIgnoredSyncs };
+enum class Faults : uint8_t { kCrashes, kCrashesAndDamage, kCrashesAndTransientFaults, kIgnoredSyncs };
 
 class CrashScenario : public StoreHarness {
  public:
@@ -46,12 +46,18 @@ class CrashScenario : public StoreHarness {
   }
 
  private:
+  bool may_read_corrupt_data() const { return is_damaged_ || has_had_unreadable_blocks_; }
+
   void crash_randomly() {
     if (random_.draw_boolean(0.5)) close_store();
     random_.draw_boolean(0.6) ? disk.lose_power() : disk.crash_process();
   }
 
   bool recover_store() {
+    if (faults_ == Faults::kCrashesAndTransientFaults) {
+      options.slot_map_bytes = random_.draw_element<uint64_t>({0, 500, 1 << 20, 1 << 20});
+      disk.get_behavior().write_job_delay = {};
+    }
     while (random_.draw_boolean(0.4)) {  // Crashes during the recovery, too.
       restart_process();
       disk.limit_operations(random_.draw_index(50));
@@ -62,6 +68,8 @@ class CrashScenario : public StoreHarness {
     // A store on the smaller disk has no spare space, and so reuses each slot.
     disk.get_behavior().capacity_bytes = uint64_t{1} << random_.draw_element({30U, 40U});
     if (!reopen_store().ok()) return false;
+    make_blocks_readable();
+    has_had_unreadable_blocks_ = false;
     StoreContent found;
     for (const TableId id : store->list_tables()) {
       auto& symbols = found[id];
@@ -93,6 +101,8 @@ class CrashScenario : public StoreHarness {
     if (choice < 25) return write_and_model(shape, stripe);
     if (choice < 45) return start_symbol_read(shape, stripe);
     if (choice < 52) return start_tags_read(shape, stripe / shape.bucket_stripes);
+    // An import that meets one of these faults loses its tags.
+    if (choice < 60 && faults_ == Faults::kCrashesAndTransientFaults) return change_transient_faults();
     if (choice < 60) return start_random_import(shape, stripe);
     if (choice < 70) return start_sync();
     if (choice < 73) return start_import_sync(shape);
@@ -109,8 +119,34 @@ class CrashScenario : public StoreHarness {
   }
 
   void write_and_model(const TableShape& shape, StripeId stripe) {
-    model_.add_change({kWrite, shape.id, stripe, ++last_tag_});
-    write_symbol(shape, stripe, last_tag_);
+    write_and_model(shape, stripe, ++last_tag_);
+  }
+
+  void write_and_model(const TableShape& shape, StripeId stripe, uint64_t tag) {
+    const Buffer symbol = make_symbol(tag, shape.symbol_bytes);
+    if (store->write_symbol(shape.id, stripe, tag, symbol, observer.make_record(tag))) {
+      model_.add_change({kWrite, shape.id, stripe, tag});
+      observer.record_ids.push_back(tag);
+    } else {
+      EXPECT_TRUE(has_had_unreadable_blocks_);
+    }
+  }
+
+  void change_transient_faults() {
+    DiskBehavior& behavior = disk.get_behavior();
+    const std::vector<std::string> names = disk.list_files("symbols-");
+    const size_t choice = random_.draw_index(6);
+    if (choice == 0) make_blocks_readable();
+    if (choice == 1) behavior.write_job_delay = random_.draw_element<Duration>({0s, 0s, 2s});
+    if (choice == 2) behavior.capacity_bytes = random_.draw_element<uint64_t>({0, 1 << 30, 1 << 30});
+    if (choice == 3) events.run_for(random_.draw_log_duration(100ms, 15s));
+    if (choice < 4 || names.empty()) return;
+    disk.make_block_unreadable(names[random_.draw_index(names.size())], random_.draw_index(4));
+    has_had_unreadable_blocks_ = true;
+  }
+
+  void make_blocks_readable() {
+    for (const std::string& name : disk.list_files("symbols-")) disk.make_blocks_readable(name);
   }
 
   void stage_random_symbols(const TableShape& shape, StripeId first_stripe) {
@@ -124,8 +160,7 @@ class CrashScenario : public StoreHarness {
       EXPECT_EQ(decode_symbol(SymbolState::kPresent, staged.symbol), staged.tag);
       if (!staged.is_current || random_.draw_boolean(0.1)) return;
       EXPECT_EQ(model_.get_tag(staged.table, staged.stripe), replaced_tags_.at(staged.tag));
-      model_.add_change({kWrite, staged.table, staged.stripe, staged.tag});
-      write_symbol(kShapes[staged.table - 1], staged.stripe, staged.tag);
+      write_and_model(kShapes[staged.table - 1], staged.stripe, staged.tag);
     });
   }
 
@@ -139,7 +174,8 @@ class CrashScenario : public StoreHarness {
       }
       const uint64_t tag = decode_symbol(state, symbol);
       const uint64_t expected_tag = model_.get_tag(shape.id, stripe);
-      EXPECT_TRUE(tag == expected_tag || (is_damaged_ && tag == kCorruptTag && expected_tag != kAbsentTag));
+      EXPECT_TRUE(tag == expected_tag ||
+                  (may_read_corrupt_data() && tag == kCorruptTag && expected_tag != kAbsentTag));
       if (random_.draw_boolean(0.3)) write_and_model(shape, stripe);
     });
   }
@@ -187,7 +223,7 @@ class CrashScenario : public StoreHarness {
   }
 
   void verify_bucket(const TableShape& shape, uint64_t bucket, std::span<const uint64_t> tags) {
-    if (tags.empty() && is_damaged_) return;
+    if (tags.empty() && may_read_corrupt_data()) return;
     ASSERT_EQ(tags.size(), shape.bucket_stripes);
     uint64_t digest = 0;
     for (size_t i = 0; i < tags.size(); ++i) {
@@ -234,6 +270,7 @@ class CrashScenario : public StoreHarness {
   uint64_t last_import_tag_ = 0;
   uint64_t last_written_import_tag_ = 0;
   bool is_damaged_ = false;
+  bool has_had_unreadable_blocks_ = false;  // Since the last recovery.
 };
 
 // --gtest_random_seed selects other seeds.
@@ -255,6 +292,12 @@ TEST(RandomCrashTest, RecoversAPrefixWithAllSyncedChanges) {
 
 TEST(RandomCrashTest, DamageNeverYieldsWrongBytesOrAbsence) {
   run_seeds(Faults::kCrashesAndDamage, {"storage.corrupt_symbol", "storage.lost_tags", "storage.stale_slot"});
+}
+
+// Unreadable blocks, a full or slow disk, and another slot_map_bytes at each start.
+TEST(RandomCrashTest, TransientFaultsLoseNoSymbol) {
+  run_seeds(Faults::kCrashesAndTransientFaults,
+            {"storage.read_error", "storage.job_awaits_space", "storage.staged_write_timeout"});
 }
 
 TEST(RandomCrashTest, DetectsADiskThatIgnoresSyncs) {
