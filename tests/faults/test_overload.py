@@ -1,15 +1,17 @@
 """Three times the load that the read budget allows, steady and as a spike from new clients."""
 
 import json
+import os
 import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from bench_load import get_bench_arguments, run_load
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
-from fault_scale import READ_BUDGET, SCALE
+from fault_scale import FULL_SCALE, READ_BUDGET, SCALE
 from support.local_cluster import Json, run_batchstore, wait_until
 
 # The sum of the default limits on a server's queues and retained deltas is below this.
@@ -72,3 +74,29 @@ def test_overload_gets_busy_replies_and_exceeds_no_budget(run: FaultRun) -> None
     assert load.report["busy_replies"] > 0
     assert max(last - first for first, last in zip(*peaks, strict=True)) < MAX_MEMORY_GROWTH_MIB
     run.check_promises()
+
+
+@pytest.mark.skipif(SCALE is not FULL_SCALE, reason="it starts 1,024 client processes")
+@pytest.mark.xfail(raises=TimeoutError, reason="handshakes and repeated reads take the servers' CPU time")
+def test_simultaneous_first_lookups_of_many_clients_on_one_core(new_run: FaultRun) -> None:
+    cluster = new_run.cluster
+    row_count = 100_000
+    arguments = ("bench", "--cluster", cluster.cluster_file, "--rows", row_count, "--row-bytes", 512)
+    generator = random.Random(1)
+    trace_file = cluster.directory / "first_lookups.trace"
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        cluster.run_command("up", "--servers", 49)
+        run_batchstore(*arguments, "--load-only")
+        lookups = (generator.sample(range(row_count), 512) for _ in range(1024))
+        trace_file.write_text(
+            "".join(f"0 {worker} R {','.join(map(str, ids))}\n" for worker, ids in enumerate(lookups))
+        )
+        result = run_batchstore(*arguments, "--cache-bytes", 0, "--trace", trace_file, "--json", check=False)
+    finally:
+        os.sched_setaffinity(0, cores)
+    report = json.loads(result.stdout)
+    assert report["wrong_rows"] == report["stale_rows"] == 0, report
+    if report["failed_batches"] != 0:
+        raise TimeoutError(f"{report['failed_batches']} lookups failed: {report['first_error']}")
