@@ -249,6 +249,13 @@ TEST_P(LazyConnectionTest, CarriesFramesOfAnySizeInOrderWithoutAStream) {
   }
 }
 
+TEST_P(LazyConnectionTest, AReadersSessionStreamHasTheReadersRole) {
+  start_node(make_datagram_only_options());
+  client_ = create_lazy_client(make_identity(derive_client_credential(node_secret_, Role::kReader)));
+  deliver_session_frame(connect_lazily());
+  EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kReader);
+}
+
 TEST_P(LazyConnectionTest, ClosingOneConnectionOfASessionEndsTheOther) {
   start_node(make_datagram_only_options());
   const ConnectionId connection = connect_lazily();

@@ -227,6 +227,40 @@ TEST(StreamProtocol, CountsTheMemoryOfEmptyPacketsBehindAGap) {
   EXPECT_EQ(protocol.receiver.get_retained_bytes(), 0);
 }
 
+// Any client with a secret can send such packets.
+TEST(StreamProtocol, StaysWithinItsLimitsWithArbitraryHeadersAndBitmaps) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw_number = [&] { return random() >> random() % 64; };
+    ChunkPool pool;
+    RoundTripEstimator round_trip;
+    StreamProtocol protocol(kPacketBytes, round_trip);
+    Buffer output(kPacketBytes);
+    Duration now{};
+    uint64_t counter = 0;
+    uint64_t acknowledged_sequence = 1;
+    for (uint64_t step = 1; step <= 1000; ++step) {
+      now += microseconds(random() % 10'000);
+      const size_t size = 1 + random() % 3000;
+      std::fill_n(protocol.sender.append_bytes(pool, size), size, std::byte{0});
+      for (StreamProtocol::Packet sent; (sent = protocol.write_packet(now, 0, output.data())).size != 0;) {
+        ASSERT_LE(sent.size, kPacketBytes);
+        ASSERT_LT(std::exchange(counter, sent.counter), sent.counter);  // It is the nonce.
+      }
+      const StreamHeader header{random() % 2 == 0 ? 0 : draw_number(),
+                                acknowledged_sequence + random() % 4 - 1, counter + 1 - random() % 8,
+                                static_cast<uint32_t>(draw_number()), random() % 2 == 0};
+      Buffer packet = wire::encode(header);
+      std::generate_n(std::back_inserter(packet), random() % 300,
+                      [&] { return static_cast<std::byte>(random()); });
+      if (protocol.receive_packet(now, step, packet, [](Bytes) {}))
+        acknowledged_sequence = std::max(acknowledged_sequence, header.expected_sequence);
+      ASSERT_LE(protocol.receiver.get_retained_bytes(), StreamReceiver::kMaxWindowBytes);
+    }
+    ASSERT_GT(acknowledged_sequence, 100);
+  }
+}
+
 TEST(StreamProtocol, RefusesATruncatedPacketAndAnAcknowledgementOfNothing) {
   RoundTripEstimator round_trip;
   StreamProtocol protocol(kPacketBytes, round_trip);
