@@ -146,6 +146,9 @@ void CatalogCall::on_group_change() {
 
 std::optional<PoolId> CatalogCall::find_request_pool() const {
   if (is_any_of<ListTables>(request_.command)) return std::nullopt;
+  // The table may have migrated away from a pool that is down, and any pool can supply the base.
+  if (phase_ == Phase::kReadingBase && rotation_ != 0 && !pools_.empty() && context_.config.count_pools() > 1)
+    return std::nullopt;
   // A leader sends its topology, which may have more pools, before it answers.
   if (!pools_.empty())
     return pools_.front() < context_.config.count_pools() ? std::optional(pools_.front()) : std::nullopt;

@@ -32,6 +32,13 @@ TEST_F(MigrationFault, IdleHandlesWorkWhileTheSourcePoolIsDown) {
   read_row(kRow, 1);
 }
 
+TEST_F(MigrationFault, AnIdleHandleResizesItsTableWhileTheSourcePoolIsDown) {
+  migrate_rows();
+  stop_source_pool();
+  EXPECT_EQ(run_command(ResizeTable{table_->spec, 2000}).get_status().message, "");
+  EXPECT_EQ(get_entry().options.row_count, 2000);
+}
+
 TEST_F(MigrationFault, CallsWithShortTimeoutsFindTheTableWhileTheSourcePoolIsDown) {
   migrate_rows();
   stop_source_pool();
@@ -54,28 +61,40 @@ TEST_F(MigrationFault, FullDisksOfTheSourceFailNoWriteAfterTheSwitch) {
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, make_id_range(0, 100))), ErrorCode::kOk);
 }
 
-// All holders have the add's delta, which the last cut has aborted. A roll-forward would acknowledge it.
+// The surviving holders have the add's delta, which a cut has aborted. A roll-forward would acknowledge it.
 TEST_F(MigrationFault, ATakeoverAfterTheSwitchCommitsNoAbortedDelta) {
   start_pools();
   put_rows(0, 100);
   const PendingCall migration = start_migration();
   wait_for_entry(MigrationRole::kSnapshot, TableState::kCreated);
-  cluster_->set_frame_hook([&](const FrameInfo& frame) {
-    const MessageType type = get_message_type(frame.frame);
-    if (type == MessageType::kPrepareReply) ++intercepted_count_;
-    return type == MessageType::kPrepareReply || type == MessageType::kWriteReply ? FrameAction::kHold
-                                                                                  : FrameAction::kDeliver;
+  std::string primary;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (get_message_type(info.frame) != MessageType::kCommitRequest) return FrameAction::kDeliver;
+    primary = info.source;
+    return FrameAction::kReset;
   });
-  const PendingCall add = start_write(WriteKind::kAdd, make_id_range(0, 100));
-  wait_for_interception();
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_until([&] { return !primary.empty(); });
+  cluster_->clients[0].pause();
+  std::ranges::find(cluster_->servers, primary, &Node::get_name)->crash();
+  cluster_->set_frame_hook(nullptr);
   wait_for_entry(MigrationRole::kMoved);
   for (GroupId group = 0; group < kDestinationGroup; ++group) cluster_->find_leader(group)->crash();
-  intercept_frames(MessageType::kWriteReply, FrameAction::kReset);
   run_for(2s);
-  cluster_->set_frame_hook(nullptr);
+  cluster_->clients[0].resume();
   EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
   EXPECT_EQ(wait_for_migration(migration).message, "");
-  EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 100), 1)), ErrorCode::kOk);
+  read_row(kRow, 1);
+  EXPECT_EQ(get_probe_count("primary.retry_deduplicated"), 0);
+}
+
+TEST_F(MigrationFault, TheSourceKeepsItsFinalCutEvenIfItsSuccessorIsDropped) {
+  migrate_rows();
+  table_->may_be_dropped = true;
+  ASSERT_TRUE(run_command(DropTable{table_->spec}).ok());
+  run_for(2s);
+  for (GroupId group = 0; group < kDestinationGroup; ++group)
+    EXPECT_NE(cluster_->get_view(group).get_final_epoch(table_->spec.id), 0);
 }
 
 // The server keeps the first round's copy of each stripe, and must not serve it.
