@@ -68,4 +68,26 @@ One closed-loop writer of uniformly random rows of 256 bytes, the worst case for
 | back | | 1,800 | 8 | 91 s | 9.3 s |
 | again | | 27,000 | 11 | Gave up: every stripe changed in every round | 0.95 s |
 
-The 225 servers shared the four cores, and a call of 2,048 rows on them took about a second without any migration. The cause of the 9.3 s is not known.
+The 225 servers shared the four cores, and a call of 2,048 rows on them took about a second without any migration. The next section has the likely cause of the 9.3 s.
+
+## What an independent test found
+
+| finding | cause | change |
+|---|---|---|
+| Simulator seed 740174 read wrong bytes | A late part of an import returned the moved source entry. The checker derives rows from the name, which that entry lacks. A real handle would have read frozen rows. | An import returns the current entry of its origin id. |
+| The seal of a late part was refused until its timeout | An idempotent command read no catalog, so it never followed the move. | A refusal is always followed by a read. |
+| Idle handles failed for good once the source's pool was down | Only the source could tell them of the move. | One list of the catalog per outage. A timer per call would miss calls with short timeouts, and a list per slow call would add load to an overload. |
+| Writes got `kDiskFull` for 30 s after a table had left full disks | The checks for space preceded the answer "moved". Skipping only those turned the error into timeouts, because the leader throttles such a group. | A moved table skips both. |
+| The parts of an export never met across a switch | They met by table id. | A waiting part tries each entry of the origin id that has an export's snapshot. |
+| The import of a backup failed when its staging table moved | Its handles are bound to the name, and so follow nothing. | It opens them again. |
+| Writes waited 3.06 to 3.26 s for a dead caller | The lease had to cover the slowest whole pause. | A lease of 0.3 s that the caller renews, and none once the destination is sealed. A fixed lease of 0.8 s was rejected on paper: each slow sync would cost the whole copy. |
+
+Three more ways to a wait above a second came from reading: the snapshot and the list each had 0.7 s, and one timeout doubled both; a server that stalled in the last sync got 1 s; and one pause could follow another at once.
+
+The 9.3 s was probably no pause. On a new cluster of 225 servers on four cores, a client's first call of 2,048 rows took 10.3 s while no migration was running, and the next seven took 0.7 to 1.5 s.
+During the migration that followed, the calls took 0.6 to 2.0 s. The guess is that the first call pays for the handshakes among the servers; no profile was taken.
+
+A table of 1,000 rows migrates in 0.60 to 0.82 s. The two snapshots take 130 to 280 ms each, the first catalog change 60 to 120 ms, and the seal with the switch 70 to 140 ms. The lists and copies take about 100 ms together.
+The simulator needs 0.42 s without any CPU time, because most of the ten catalog changes wait for a leader's tick of 50 ms. Views that follow each change at once would remove that, but begin an epoch for each change of a burst. That was not tried.
+
+`KEEP_CUT` has only a test of the stored view. A scripted takeover with an aborted delta passes without the rule too: the new leader is told of no such delta, probably because the holders have erased it before the cut is final.
