@@ -84,6 +84,9 @@ The 225 servers shared the four cores, and a call of 2,048 rows on them took abo
 
 Three more ways to a wait above a second came from reading: the snapshot and the list each had 0.7 s, and one timeout doubled both; a server that stalled in the last sync got 1 s; and one pause could follow another at once.
 
+With a simulated round trip of 60 ms from the caller, no copy fitted into the 150 ms that a pause left it, and 140 written rows/s ended the migration. With 250 ms it succeeds, and the slowest write takes 0.75 s. At 100 ms it still gives up,
+with or without the time between pauses, because a pause takes about ten round trips of the caller.
+
 The 9.3 s was probably no pause. On a new cluster of 225 servers on four cores, a client's first call of 2,048 rows took 10.3 s while no migration was running, and the next seven took 0.7 to 1.5 s.
 During the migration that followed, the calls took 0.6 to 2.0 s. The guess is that the first call pays for the handshakes among the servers; no profile was taken.
 

@@ -44,7 +44,7 @@ def test_idle_handles_work_while_the_source_pool_is_down(start_cluster, gateway_
 
 @pytest.mark.parametrize("is_switched", [False, True])
 def test_metadata_is_rebuilt_during_a_migration(start_cluster, is_switched):
-    cluster, client, table = start_two_pools(start_cluster, "--read-budget", 0 if is_switched else 100)
+    cluster, _, table = start_two_pools(start_cluster, "--read-budget", 0 if is_switched else 100)
     versions = table.get_versioned(IDS).versions
     command = (EXECUTABLE, "table", "migrate", "--cluster", cluster.cluster_file, "rows", "--pool", "other")
     with subprocess.Popen(command) as process:

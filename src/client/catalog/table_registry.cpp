@@ -90,11 +90,11 @@ void TableRegistry::handle_outage_catalog(const Result<CatalogReply>& reply) {
   }
   migrated_tables_ = reply->catalog.tables;
   std::erase_if(migrated_tables_, [](const TableSpec& table) { return table.origin_id == 0; });
-  std::map<uint64_t, Status> errors;  // The order of a hash map would make simulations irreproducible.
-  for (const auto& [key, table] : tables_) {
-    if (Status status = check_not_moved(*table); !status.ok()) errors.emplace(key.second, std::move(status));
+  // The order of a hash map would make simulations irreproducible.
+  for (const auto& [key, table] : std::map(tables_.begin(), tables_.end())) {
+    if (const Status status = check_not_moved(*table); !status.ok())
+      context_.calls.refuse_table_calls(key.second, status);
   }
-  for (const auto& [creation_id, error] : errors) context_.calls.refuse_table_calls(creation_id, error);
 }
 
 Status TableRegistry::check_not_moved(const TableContext& table) {

@@ -52,7 +52,7 @@ class RoundPolicy {
   static constexpr Duration kPauseLease = std::chrono::milliseconds(300);
   // The sync, the seal and the switch take the rest of a second.
   static constexpr Duration kPausedCopyEnd = std::chrono::milliseconds(500);
-  static constexpr Duration kMinPausedCopy = std::chrono::milliseconds(150);
+  static constexpr Duration kMinPausedCopy = std::chrono::milliseconds(250);
   static constexpr Duration kShortCopy = std::chrono::milliseconds(300);
   static constexpr uint32_t kMaxStagnantRounds = 10;
 

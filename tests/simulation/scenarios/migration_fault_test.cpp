@@ -1,4 +1,6 @@
 // Faults of a migration's source after the switch, and of its destination between rounds.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/migration_scenario.h"
 
 namespace batchstore::simulation {
@@ -152,6 +154,35 @@ TEST_F(MigrationFault, WritersGetAsMuchTimeAsThePausesTake) {
   stop_writers();
   EXPECT_GT(sample_count, 500);
   EXPECT_LT(paused_count, sample_count * 55 / 100);
+}
+
+class DistantCaller : public Migration {
+ protected:
+  void migrate_with_round_trip(Duration round_trip) {
+    start_pools();
+    put_rows(0, 1000);
+    cluster_->world.links.set_delay_hook([this, round_trip](const Host& source, const Host& /*destination*/) {
+      return source.name == migrator_->get_name() ? round_trip : Duration{};
+    });
+    start_writer(3, 1000, 20ms);
+    status_ = wait_for_migration(start_migration());
+    stop_writers();
+  }
+
+  Status status_;
+};
+
+TEST_F(DistantCaller, PausesWritesForLessThanASecond) {
+  migrate_with_round_trip(60ms);
+  EXPECT_EQ(status_.message, "");
+  EXPECT_LT(slowest_write_, 1s);
+}
+
+// A known issue.
+TEST_F(DistantCaller, WithALongRoundTripPausesWritesForLessThanASecond) {
+  migrate_with_round_trip(150ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status_.message, ""), "outrun");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest_write_, 1s), "slowest_write_");
 }
 
 TEST_F(MigrationFault, ARetryAfterTheSourceIsGoneIsNotAppliedAgain) {
