@@ -39,6 +39,8 @@ void Scenario::TearDown() {
   std::ranges::for_each(cluster_->gateways, &Node::start);
   std::ranges::for_each(cluster_->witnesses, &Node::start);
   EXPECT_TRUE(check_stored_symbols(*cluster_, cluster_->clients[1])) << *cluster_->monitor.get_violation();
+  // The nodes still send while they are destroyed, after the members of a derived fixture.
+  cluster_->world.links.set_delay_hook(nullptr);
 }
 
 PendingCall Scenario::start_read(std::vector<int64_t> ids, size_t client, Duration timeout) {

@@ -59,11 +59,12 @@ void LazyConnection::send_hello() {
 }
 
 void LazyConnection::handle_timeout() {
-  hello_count_ < kMaxHelloCount ? send_hello() : finish_handshake(false);
+  network_.has_received_welcome_&& hello_count_ < kMaxHelloCount ? send_hello() : finish_handshake(false);
 }
 
 void LazyConnection::finish_handshake(bool is_accepted) {
   timer_->cancel();
+  network_.has_received_welcome_ |= is_accepted;
   handshake_duration_ = get_handshake_duration();
   holds_datagrams_ = false;
   next_hello_time_ = network_.runtime_->get_time() + std::chrono::seconds(1);

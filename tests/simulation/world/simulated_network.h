@@ -71,6 +71,7 @@ class SimulatedNetwork final : public Network {
   absl::btree_map<ConnectionId, Socket> sockets_;
   std::vector<std::unique_ptr<LazyConnection>> lazy_connections_;  // By id; null for any other connection.
   std::set<std::string> blocked_addresses_;  // Their next lazy connections start with the stream.
+  bool has_received_welcome_ = false;
   ConnectionId last_connection_id_ = 0;
   Buffer discarded_frame_;
 };
