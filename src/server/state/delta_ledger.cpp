@@ -115,6 +115,7 @@ DeltaBatch& DeltaLedger::create_batch(std::span<const RowDelta> deltas, const De
     delta.bytes = {next_bytes, source.bytes.size()};
     delta.writes = {next_write, source.writes.size()};
     delta.batch = &batch;
+    batch.allocated_bytes += count_bytes(delta);
     next_bytes = std::ranges::copy(source.bytes, next_bytes).out;
     next_write = std::ranges::copy(source.writes, next_write).out;
   }
@@ -139,6 +140,7 @@ void DeltaLedger::retain_delta(DeltaChain& chain, Delta& delta) {
   chain.insert_delta(delta);
   delta.is_retained = true;
   ++delta.batch->retained_count;
+  delta.batch->retained_bytes += count_bytes(delta);
   retained_bytes_ += count_bytes(delta);
   if (!delta.is_pending()) track_commit(delta);
 }
@@ -148,7 +150,16 @@ void DeltaLedger::release_delta(Delta& delta) {
   retained_bytes_ -= count_bytes(delta);
   delta.is_retained = false;
   --delta.batch->retained_count;
+  delta.batch->retained_bytes -= count_bytes(delta);
   release_if_empty(*delta.batch);
+}
+
+void DeltaLedger::move_to_own_batch(DeltaChain& chain, Delta& delta) {
+  const RowDelta source = delta.make_row_delta();
+  Delta& copy = create_batch({&source, 1}, delta).deltas.front();
+  copy.stable_time = delta.stable_time;
+  retain_delta(chain, copy);
+  release_delta(delta);
 }
 
 void DeltaLedger::track_commit(const Delta& delta) {
@@ -439,9 +450,14 @@ void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
   if (entry == stripes_.end()) return;
   entry->second.awaits_fold = false;
   std::optional<Duration> last_stable_time;
-  visit_stripe(stripe, [&](const RowKey&, const Delta& delta) {
-    if (delta.is_stable() && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
-  });
+  for (DeltaChain& chain : entry->second.rows) {
+    for (Delta* delta : chain.get_deltas()) {
+      if (!delta->is_stable()) continue;
+      if (delta->stable_time > last_stable_time) last_stable_time = delta->stable_time;
+      // A delta without bytes is always alone in its batch.
+      if (2 * delta->batch->retained_bytes < delta->batch->allocated_bytes) move_to_own_batch(chain, *delta);
+    }
+  }
   if (last_stable_time) queue_fold(entry, is_urgent ? *last_stable_time : now);
 }
 

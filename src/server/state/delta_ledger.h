@@ -18,6 +18,8 @@ struct DeltaBatch {
   AppliedWrites writes;
   std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays): unlike a Buffer, it is not zeroed.
   size_t retained_count = 0;
+  uint64_t allocated_bytes = 0;  // Both as in DeltaLedger::get_retained_bytes.
+  uint64_t retained_bytes = 0;
   size_t index = 0;          // In DeltaLedger::batches_.
   bool is_unstable = false;  // It is in DeltaLedger::unstable_batches_.
 };
@@ -95,6 +97,7 @@ class DeltaLedger {
   // Removes and returns a stripe that has waited for a fold since `time`. Call finish_fold afterwards.
   std::optional<StripeKey> pop_fold(Duration time);
   // Remaining stable deltas wait from `now`, or if `is_urgent`, from when the last of them became stable.
+  // Those that keep a mostly erased batch allocated move to a batch of their own.
   void finish_fold(StripeKey stripe, Duration now, bool is_urgent = false);
   // Returns how many stripes have waited for a fold since `time`.
   size_t count_folds(Duration time) const;
@@ -124,6 +127,8 @@ class DeltaLedger {
   void retain_delta(DeltaChain& chain, Delta& delta);
   // For a delta that has left its chain. May free it.
   void release_delta(Delta& delta);
+  // Replaces `delta`, which has its bytes, by a copy in a new batch. May free it.
+  void move_to_own_batch(DeltaChain& chain, Delta& delta);
   void track_commit(const Delta& delta);
   // Erases the deltas of `stripe` that `should_erase`, and those that are both stable and absorbed.
   void erase_in_stripe(Stripes::iterator stripe, absl::FunctionRef<bool(const Delta&)> should_erase);

@@ -143,6 +143,40 @@ TEST_F(DeltaLedgerTest, TheDeltasOfOneRecordAdvanceSeparately) {
   EXPECT_EQ(ledger_.get_history().find_version(kRequestId + 2), kNextVersion);
 }
 
+// Otherwise get_retained_bytes would not limit the memory while a popular row awaits its repair.
+TEST_F(DeltaLedgerTest, ARowThatCannotFoldKeepsNoMemoryOfOtherRows) {
+  constexpr uint32_t kRecordCount = 10;
+  constexpr StripeId kRowCount = 100;
+  CommitIndex index = kLaterIndex;
+  for (uint32_t counter = 1; counter <= kRecordCount; ++counter) {
+    const Version version = kVersion + counter;
+    const Buffer bytes(256, static_cast<std::byte>(counter));
+    PrepareRecord record{.epoch = 1};
+    for (StripeId stripe = 0; stripe < kRowCount; ++stripe)
+      record.deltas.push_back({{stripe, kRow.table}, version - 1, version, {{counter, version}}, bytes});
+    ledger_.add_prepared(record);
+    for (const RowDelta& delta : record.deltas)
+      ledger_.mark_committed({delta.row, delta.base_version, version, ++index});
+    mark_stable(index);
+    for (const RowDelta& delta : record.deltas) {
+      if (delta.row != kRow) store_version(delta.row, version);
+    }
+    ledger_.finish_fold(get_stripe_key(kRow), {});
+  }
+  const DeltaLedger::Capture capture = ledger_.capture_deltas();
+  size_t allocated_count = 0;
+  for (const auto& batch : capture.batches) allocated_count += batch->deltas.size();
+  EXPECT_EQ(allocated_count, kRecordCount);
+  for (uint32_t counter = 1; counter <= kRecordCount; ++counter) {
+    const Delta& delta = *ledger_.find_delta({kRow, kVersion + counter});
+    EXPECT_TRUE(delta.is_stable());
+    EXPECT_TRUE(std::ranges::equal(delta.bytes, Buffer(256, static_cast<std::byte>(counter))));
+    EXPECT_EQ(delta.writes.front().request_id, counter);
+  }
+  store_version(kRow, kVersion + kRecordCount);
+  EXPECT_EQ(ledger_.get_retained_bytes(), 0);
+}
+
 TEST_F(DeltaLedgerTest, YieldsAnImageOnlyIfItIsCommittedAndTheStoredSymbolLacksIt) {
   const RowKey other{.stripe = 4, .table = 1};
   for (const RowKey& row : {kRow, other}) {
