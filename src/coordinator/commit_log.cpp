@@ -8,8 +8,8 @@
 
 namespace batchstore {
 
-void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables) {
-  commit_index_ = make_stamp(view.epoch, 0);
+void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables, uint32_t first_counter) {
+  commit_index_ = make_stamp(view.epoch, first_counter);
   unreachable_ = view.get_positions(MemberState::kUnreachable);
   PositionSet activated;
   for (const Position position : view.get_active_positions()) {

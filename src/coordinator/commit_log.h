@@ -14,8 +14,8 @@ class CommitLog {
   explicit CommitLog(PlanLog& plan_log) : plan_log_(plan_log) {}
 
   // Moves on to the first index of the view's epoch. Appends the blocked commits again if one of their
-  // holders has become active.
-  void start_epoch(const GroupView& view, const TableDirectory& tables);
+  // holders has become active. Tests pass `first_counter` to begin near the epoch's last index.
+  void start_epoch(const GroupView& view, const TableDirectory& tables, uint32_t first_counter = 0);
   // Gives `commits` consecutive indexes, and returns the last. They are not empty, and become stable
   // together.
   CommitIndex append_commits(std::span<const CommitEntry> commits, const PositionSet& holders,

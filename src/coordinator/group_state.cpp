@@ -172,11 +172,10 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   };
   if (!std::ranges::all_of(unit.entries, is_permitted)) return CommitDecision::kIgnored;
   // The stable index waits for the roll-forwards, so they cannot wait for it.
-  const bool is_log_full =
-      !unit.is_roll_forward && commits.get_unstable_count() >= config.limits.unstable_commits;
+  const bool awaits_log = !unit.is_roll_forward && is_log_full();
   const bool is_paused =
       (unit.is_roll_forward ? switching_tables : paused_tables).contains(unit.entries.front().row.table);
-  if (!is_leading(now) || is_log_full || is_paused) return CommitDecision::kDeferred;
+  if (!is_leading(now) || awaits_log || is_paused) return CommitDecision::kDeferred;
 
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
   const bool has_quorum =
@@ -233,10 +232,14 @@ PositionSet GroupState::get_backlogged_positions() const {
   return backlogged;
 }
 
-bool GroupState::is_throttled() const {
-  return !get_backlogged_positions().empty() ||
-         commits.get_unstable_count() >= config.limits.unstable_commits;
+bool GroupState::is_log_full() const {
+  // Reached only if no view can be written. The remaining indexes are for the last unit and roll-forwards.
+  constexpr uint32_t kMaxCounter = UINT32_MAX - kCounterRenewalThreshold / 16;
+  return commits.get_unstable_count() >= config.limits.unstable_commits ||
+         static_cast<uint32_t>(commits.get_commit_index()) >= kMaxCounter;
 }
+
+bool GroupState::is_throttled() const { return !get_backlogged_positions().empty() || is_log_full(); }
 
 // Until the view in etcd shows that the disks are in use, a group whose disks were all empty would look new.
 bool GroupState::accepts_writes() const {

@@ -69,7 +69,9 @@ struct GroupState {
   bool is_leading(Duration now) const { return phase == LeaderPhase::kOpen && quorum.has_lease(now); }
   // Returns the members that pause writes, because their retained deltas are at the limit.
   PositionSet get_backlogged_positions() const;
-  // Returns whether a member's retained deltas or the unstable commits are at their limit.
+  // Returns whether the unstable commits or the epoch's commit indexes are at their limit.
+  bool is_log_full() const;
+  // Returns whether the log is full, or a member's retained deltas are at their limit.
   bool is_throttled() const;
   bool accepts_writes() const;
   CutConditions get_cut_conditions(GroupId group, const GroupView& proposed) const;

@@ -149,6 +149,20 @@ TEST_F(GroupStateTest, AbandonsALostDeltaInTheNextEpoch) {
   EXPECT_FALSE(is_row_closed());
 }
 
+// The next epoch needs etcd, and so would the successor of a leader that aborts.
+TEST_F(GroupStateTest, PausesWritesUntilTheNextEpochIfItsCommitIndexesRunOut) {
+  add_reports(make_range(0, 14));
+  group_.commits.start_epoch(group_.view, group_.tables, kCounterRenewalThreshold);
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kCommitted);
+  EXPECT_FALSE(group_.is_throttled());
+  group_.commits.start_epoch(group_.view, group_.tables, UINT32_MAX);
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kDeferred);
+  EXPECT_TRUE(group_.is_throttled());
+  ++group_.view.epoch;
+  install_view(group_.view);
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kCommitted);
+}
+
 TEST_F(GroupStateTest, IgnoresThePendingDeltaOfALateReport) {
   add_reports(make_range(0, 13));
   add_reports(make_range(13, 14), make_pending_report());
