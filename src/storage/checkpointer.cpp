@@ -25,6 +25,18 @@ constexpr uint64_t kMinCompactionGainBytes = uint64_t{128} << 10U;
 // An idle store compacts its log if that frees more than this fraction of the space of its symbols.
 constexpr uint64_t kIdleCompactionDivisor = 16;
 
+// The log's thread resets the file of the generation before `generation`, and syncs wait meanwhile. On ext4
+// that takes 0.2 to 0.4 s per GB, so the write thread first frees what exceeds the log of a small slot map.
+absl::Status shrink_obsolete_log(const StoreDirectory& directory, uint64_t generation) {
+  const absl::StatusOr<std::shared_ptr<File>> file =
+      directory.open_file(get_log_name(generation + 1), OpenMode::kExisting);
+  if (!file.ok()) return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
+  BATCHSTORE_ASSIGN_OR_RETURN(const uint64_t file_bytes, (*file)->get_size());
+  if (file_bytes <= kDefaultMaxGenerationBytes) return absl::OkStatus();
+  BATCHSTORE_RETURN_IF_ERROR((*file)->truncate(kDefaultMaxGenerationBytes));
+  return (*file)->sync();
+}
+
 }  // namespace
 
 CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
@@ -144,7 +156,7 @@ void Checkpointer::start_checkpoint() {
         }
         BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(store_.directory, kNextCheckpointName, file));
         stored_pending_bytes_ = size->pending_bytes;
-        return absl::OkStatus();
+        return shrink_obsolete_log(store_.directory, log_start.position.generation);
       },
       [this, has_imports, log_start, size, waiters = std::exchange(waiters_, {})]() mutable {
         last_size_ = *size;

@@ -136,6 +136,22 @@ TEST_F(StoreResourcesTest, AnExhaustedReserveDelaysSyncsUntilSpaceReturns) {
   EXPECT_EQ(read_symbol(kShape, 1), 2U);
 }
 
+// Syncs wait for a truncation by the log's thread, whose duration follows the size of the file.
+TEST_F(StoreResourcesTest, ACheckpointFreesMostOfALargeLogBeforeTheLogResetsTheFile) {
+  options.checkpoint_log_bytes = 256 * kMebibyte;
+  ASSERT_TRUE(sync_store() && reopen_store().ok());
+  store->create_table(kLargeShape);
+  const Buffer record = make_symbol(1, kMebibyte);
+  for (int count = 0; count < 64; ++count) store->append_record(record);
+  ASSERT_TRUE(import_bucket(0) && sync_store());
+  store->sync_imports(kLargeShape.id, [] {});
+  ASSERT_TRUE(wait_until([&] { return disk.get_file_bytes("log-") < 50 * kMebibyte; }));
+  EXPECT_GT(disk.get_file_bytes("log-"), 40 * kMebibyte);
+  disk.crash_process();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kLargeShape, 255), 256U);
+}
+
 TEST_F(StoreResourcesTest, ACheckpointWithoutSpaceIsRepeatedWithItsWholeContent) {
   store->create_table(kLargeShape);
   ASSERT_TRUE(import_bucket(0) && sync_store());
