@@ -16,6 +16,6 @@ A rollback with a full stop, or without redundancy, remains impossible; it delet
 
 **Limits.** Stripes up to the highest that an earlier release has stored keep their small buckets until the server is rebuilt. The saving is proportional to the
 share of each 256 stripes that a server holds. That is still open: with `replica3` on 60 servers and 7,000 symbols per server, the checkpoint, which lists
-the summaries, has 40,960 bytes, against 12,288 for a table that was created at its final size. No fix was tried, and `GrownTable.NeedsFewBucketSummariesOnManyReplicas` is expected to fail.
+the summaries, has 40,960 bytes, against 12,288 for a table that was created at its final size. No fix was tried, and `GrownTableWithSlotMap.NeedsFewBucketSummariesOnManyReplicas` is expected to fail.
 
 **Tests.** `GrownTable.*` in `tests/simulation/scenarios/grown_table_test.cpp`. `RollbackTest.*` applies the replay rules of 0.5.0.

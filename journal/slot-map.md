@@ -88,3 +88,25 @@ since [sector alignment was slower](symbol-store.md#direct-reads). A symbol stil
 - Two full-disk scenarios began to hang, and the guess was staging. The cause was admission: each of a row's primaries could exceed the holder's burst by a whole unit. The
   checkpoint of those deltas then never fitted.
 - `ru_oublock` reported 288 KB per write of 4 KiB, probably because it counts whole folios. Only the device's counters are usable.
+
+## What a second review found
+
+| Fault | Cause and fix |
+|---|---|
+| A missing symbol file went unnoticed, and could not be put back | Only the checkpoint's files were checked, since the log used to have every later image. The replay now checks the file of each staged entry. |
+| A replay wrote deferred bytes over a staged symbol | A checkpoint whose installation lacked space repeated `sync_files`, which allowed staging again, but kept the file of its first attempt. It now syncs only before it writes the file. |
+| The drop of a large mapped table blocked all syncs for one checkpoint | The log's limit followed the map down at once. It now keeps its highest value until those generations are truncated. |
+| Servers with a large map lagged at the end of checkpoints | The log's thread truncated the obsolete log. With 1.4 GB on ext4, a synced write waited 0.38 to 0.60 s behind the truncation, and 0.04 to 0.05 s beside it. The write thread now frees all but 48 MiB. |
+
+Peak resident memory of three `replica3` servers with 16-byte rows, under puts of 100,000 rows:
+
+| Case | MB |
+|---|---|
+| 20 million rows, all rewritten in order; the map counts 335 MB | 468 to 470 |
+| 65 million rows, 3 million rewritten, and `slot_map_bytes` at the coded default of 32 MiB | 151 to 157 |
+| The same after one, two, three and four snapshots, each followed by a million random puts | 211 to 218, 235 to 253, 277 to 294, 323 to 333 |
+
+Four snapshots took 239 MB before the slot map, in a run of another day. Each bucket summary now has 32 more bytes, also in a snapshot, which maps nothing.
+
+**Open:** folds share a thread with the checkpoint, and the buckets that they clone meanwhile count against 16 MiB. On a disk that other programs saturated, checkpoints of 345 MB took up to
+about 40 s, and a put of 100,000 rows exceeded its timeout of 60 s. A thread of its own would need memory for a second copy of the map.
