@@ -108,5 +108,7 @@ Peak resident memory of three `replica3` servers with 16-byte rows, under puts o
 
 Four snapshots took 239 MB before the slot map, in a run of another day. Each bucket summary now has 32 more bytes, also in a snapshot, which maps nothing.
 
-**Open:** folds share a thread with the checkpoint, and the buckets that they clone meanwhile count against 16 MiB. On a disk that other programs saturated, checkpoints of 345 MB took up to
-about 40 s, and a put of 100,000 rows exceeded its timeout of 60 s. A thread of its own would need memory for a second copy of the map.
+**Open:** folds share a thread with the checkpoint, and the buckets that they clone meanwhile count against 16 MiB. A thread of its own would need memory for a second copy of the map.
+
+Two runs of random puts, into 20 and 12 million rows, ended with a put that exceeded its timeout of 60 s. Their disk was shared and busy, and less than 1/8 of it was free, so the folds were written in place.
+Checkpoints took 40 to 60 s. The first guess was the map's 345 MB, but the second run's checkpoints had only 10 MB. The likely cause is the sync of the scattered blocks; no earlier release was run for comparison.
