@@ -91,6 +91,6 @@ The 9.3 s was probably no pause. On a new cluster of 225 servers on four cores, 
 During the migration that followed, the calls took 0.6 to 2.0 s. The guess is that the first call pays for the handshakes among the servers; no profile was taken.
 
 A table of 1,000 rows migrates in 0.60 to 0.82 s. The two snapshots take 130 to 280 ms each, the first catalog change 60 to 120 ms, and the seal with the switch 70 to 140 ms. The lists and copies take about 100 ms together.
-The simulator needs 0.42 s without any CPU time, because most of the ten catalog changes wait for a leader's tick of 50 ms. Views that follow each change at once would remove that, but begin an epoch for each change of a burst. That was not tried.
+The simulator needs 0.42 s without any CPU time, because its eleven catalog changes follow one another, and the cuts wait for heartbeats of 50 ms. Proposing a view at once after each change gained nothing clear (means of ten: 0.60 and 0.58 s), and was not kept.
 
 `KEEP_CUT` has only a test of the stored view. A scripted takeover with an aborted delta passes without the rule too: the new leader is told of no such delta, probably because the holders have erased it before the cut is final.
