@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "config/cluster_layout.h"
 #include "metadata/migration_edit.h"
 #include "metadata/name_releases.h"
@@ -136,6 +137,7 @@ class CatalogEditor {
       TableSpec& table = *find_referenced_table(catalog_, reference);
       if (std::exchange(table.name, new_name) != new_name) renamed_ids.push_back(table.id);
     }
+    if (renamed_ids.size() > 1) BATCHSTORE_PROBE("catalog.several_tables_renamed");
     for (const TableId id : renamed_ids) erase_tables_of_same_name(*catalog_.find_table(id));
     return {};
   }
@@ -162,6 +164,7 @@ class CatalogEditor {
         if (std::ranges::binary_search(table.list_groups(), group))
           return refuse_change(ReplyCode::kInvalidArgument, "group {} stores table {}", group, table.id);
       }
+      BATCHSTORE_PROBE("catalog.group_retired");
     }
     catalog_.group_uses.resize(group_count_, GroupUse::kOpen);
     catalog_.group_uses[group] = command.use;

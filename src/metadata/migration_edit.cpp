@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "metadata/snapshot_edit.h"
 #include "placement/placement.h"
 
@@ -51,6 +52,7 @@ bool is_destination_valid(const Catalog& previous, const Catalog& catalog, const
 // writes, and so do its snapshots: without their final cuts, a recovery could commit a write that the copy
 // lacks.
 void switch_tables(Catalog& catalog, TableId destination_id) {
+  BATCHSTORE_PROBE("migration.switched");
   for (TableSpec& table : catalog.tables) {
     if (is_round_snapshot(table) && table.migration_peer == destination_id)
       table.migration_role = MigrationRole::kSnapshot;

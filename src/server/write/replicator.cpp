@@ -62,6 +62,7 @@ void Replicator::replicate_deltas(std::span<const RowDelta> deltas, bool is_lone
   const RowKey& row = deltas.front().row;
   BATCHSTORE_CHECK(context_.state.is_primary(row));                                   // I4.
   for (const RowDelta& delta : deltas) BATCHSTORE_CHECK(has_all_commits(delta.row));  // I3.
+  if (deltas.size() > 2) BATCHSTORE_PROBE("primary.unit_has_several_rows");  // A state is a second delta.
   Unit& started = start_unit(row, deltas, false, std::move(on_result));
   started.is_lone = started.may_use_datagrams = is_lone;
 }

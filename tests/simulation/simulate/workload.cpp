@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <ranges>
 
 #include "config/cluster_layout.h"
@@ -22,6 +23,15 @@ constexpr uint32_t kMaxBulkIdCount = 3000;
 constexpr uint64_t kMaxBulkRowCount = 700;
 // Per server, so that all lookups in progress fit their timeouts although the smallest group has a fault.
 constexpr uint32_t kBulkLookupsPerSecond = 2;
+// The most rows of a bulk write, times the layout's write_fan_out.
+constexpr uint64_t kMaxBulkDeltaCount = 1200;
+
+// The smallest limits admit only a few rows per heartbeat.
+bool has_bulk_write_capacity(const Limits& limits) {
+  return limits.queued_write_bytes == Limits{}.queued_write_bytes &&
+         limits.retained_delta_bytes == Limits{}.retained_delta_bytes &&
+         limits.unstable_commits == Limits{}.unstable_commits;
+}
 
 bool is_due_to_shortened_history(const Status& status, const Limits& limits) {
   return status.code == ErrorCode::kOutcomeUnknown &&
@@ -248,14 +258,28 @@ void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   }
 }
 
+// A range of rows, which fills units and the entries of the write history.
+std::vector<int64_t> Workload::draw_bulk_write_ids(const Target& target) {
+  const TableSpec& spec = target.table->spec;
+  const uint64_t row_count = std::min(spec.options.row_count, kMaxBulkRowCount);
+  const uint64_t max_count = kMaxBulkDeltaCount / cluster_.layouts[spec.pool]->get_parameters().write_fan_out;
+  std::vector<int64_t> ids(random_.draw_integer(1, std::min(row_count, max_count)));
+  std::iota(ids.begin(), ids.end(), random_.draw_integer(0, row_count - ids.size()));
+  return ids;
+}
+
 void Workload::start_write(Worker& worker, Target& target, Duration timeout) {
   WriteKind kind = random_.draw_element(
       {WriteKind::kPut, WriteKind::kAdd, WriteKind::kAdd, WriteKind::kAdd, WriteKind::kCompareAndSet});
   const bool is_single = kind == WriteKind::kCompareAndSet || random_.draw_boolean(0.7);
-  std::vector<int64_t> ids = draw_ids(target, is_single ? 1 : random_.draw_integer(2, 6));
+  const bool is_bulk = !is_single && random_.draw_boolean(0.03) &&
+                       (!options_.must_writes_finish || has_bulk_write_capacity(cluster_.config.limits));
+  std::vector<int64_t> ids =
+      is_bulk ? draw_bulk_write_ids(target) : draw_ids(target, is_single ? 1 : random_.draw_integer(2, 6));
+  const size_t max_repeat_count = is_bulk ? 1 : ids.size();
   for (const int64_t id : ids) {
     const RecordedRow& row = target.table->get_row(id);
-    if (kind == WriteKind::kAdd && row.add_count + ids.size() > row.codec.get_add_limit())
+    if (kind == WriteKind::kAdd && row.add_count + max_repeat_count > row.codec.get_add_limit())
       kind = WriteKind::kPut;
   }
   if (kind == WriteKind::kPut) {

@@ -70,6 +70,7 @@ class Workload {
   void schedule_call(Worker& worker);
   std::vector<int64_t> draw_ids(const Target& target, size_t count);
   std::vector<int64_t> draw_bulk_ids(const Target& target, uint32_t read_budget);
+  std::vector<int64_t> draw_bulk_write_ids(const Target& target);
   // Returns the ids of each of the lookups that `worker` starts together.
   std::vector<std::vector<int64_t>> draw_lookups(const Worker& worker, const Target& target);
   void start_read(Worker& worker, Target& target, Duration timeout);
