@@ -27,12 +27,15 @@ constexpr int kBatchesPerRetention = 4;
 
 }  // namespace
 
+Duration FoldWorker::get_short_retention() const {
+  return std::min(context_.get_timing().lag_timeout, context_.get_timing().delta_retention);
+}
+
 Duration FoldWorker::get_fold_horizon(bool has_short_retention) const {
   // A read of a replica decodes nothing, so it may yield a version from after its snapshot.
   if (has_short_retention && is_replicated()) return context_.get_time();
-  const Timing& timing = context_.get_timing();
   const Duration retention =
-      has_short_retention ? std::min(timing.lag_timeout, timing.delta_retention) : timing.delta_retention;
+      has_short_retention ? get_short_retention() : context_.get_timing().delta_retention;
   return context_.get_time() -
          std::max(retention, kMinRetentionRounds * context_.environment.config.get_round_duration());
 }
@@ -144,7 +147,10 @@ void FoldWorker::start_fold(StripeKey stripe) {
 void FoldWorker::finish_fold(StripeKey stripe, bool has_folded) {
   if (!has_folded) repairs_.prioritize_repair(stripe);
   DeltaLedger& ledger = replica_.get_state().get_ledger();
-  if (ledger.has_deltas(stripe)) ledger.finish_fold(stripe, context_.get_time(), has_folded && is_urgent());
+  // A replica's horizon can be the current time, at which a postponed fold would be repeated without a pause.
+  const Duration delay = !has_folded && is_replicated() ? get_short_retention() : Duration{};
+  if (ledger.has_deltas(stripe))
+    ledger.finish_fold(stripe, context_.get_time() + delay, has_folded && is_urgent());
 }
 
 FoldWorker::FoldResult FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {

@@ -54,6 +54,7 @@ class FoldWorker {
   double get_retained_fraction() const;
   // Returns whether writes wait for folds, or soon will, for lack of memory or disk space.
   bool is_urgent() const;
+  Duration get_short_retention() const;
   void start_fold(StripeKey stripe);
   // Returns how much longer than the retention a stripe waits for its fold.
   Duration get_congestion_delay() const;
