@@ -72,6 +72,27 @@ TEST_F(BlindPut, IsRolledForwardOnceByTheNextLeader) {
   EXPECT_EQ(read_row(kRow).adds.size(), 1);
 }
 
+TEST_F(BlindPut, IsNotAppliedAgainByARetryAfterItsFold) {
+  bool has_lost_reply = false;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const MessageType type = get_message_type(info.frame);
+    if (type == MessageType::kWriteReply && !std::exchange(has_lost_reply, true)) return FrameAction::kReset;
+    const bool is_retry = has_lost_reply && info.source == "client0" && type == MessageType::kWriteRequest;
+    return is_retry ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const PendingCall put = start_write(WriteKind::kPut, {kRow});
+  wait_until([&] { return has_lost_reply; });
+  write_row(WriteKind::kAdd, kRow, 1);
+  // The rows of a large write displace kRow from the primary's recent records.
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, make_id_range(10, 990), 1)), ErrorCode::kOk);
+  EXPECT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  EXPECT_FALSE(put->has_value());
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
+  EXPECT_GE(get_probe_count("primary.blind_put"), 2);
+  EXPECT_EQ(read_row(kRow, 1).adds.size(), 1);
+}
+
 TEST_F(BlindPut, SurvivesAPowerLossAfterItsAcknowledgement) {
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, make_id_range(0, 900))), ErrorCode::kOk);
   EXPECT_EQ(get_probe_count("primary.blind_put"), 900);

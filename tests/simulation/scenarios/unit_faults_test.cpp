@@ -38,7 +38,10 @@ class UnitFaults : public Scenario, public ::testing::WithParamInterface<uint64_
     options.limits.retained_delta_bytes = random_.draw_element({512U << 10U, 32U << 20U});
     options.limits.checkpoint_log_bytes = random_.draw_element({256U << 10U, 16U << 20U});
     options.limits.min_staging_bytes = random_.draw_element({0U, 256U << 10U});
-    start_cluster(options, {.cache_bytes = 1U << 20U}, {.row_count = kRowCount, .dimension = kDimension});
+    TableOptions table_options{.row_count = kRowCount, .dimension = kDimension};
+    // An add is then refused for only some rows of a class.
+    if (GetParam() % 4 == 3) table_options.unwritten_rows = UnwrittenRows::kError;
+    start_cluster(options, {.cache_bytes = 1U << 20U}, table_options);
   }
 
   std::vector<int64_t> draw_distinct_ids(size_t count) {
