@@ -105,3 +105,13 @@ none with them in instances of 0.5, 6.7 and 18.8 million states. The instance wi
 - **A unit can be as large as a message.** One exceeded `unstable_commits`, and another the space of a nearly full disk. Both now limit it.
 
 Roll-forwards, fetches' retries and queries of peers' histories are still per row. They run only after a fault.
+
+## What an independent test found
+
+| bug | measurement | fix |
+|---|---|---|
+| A loaded replica folds at once, so it repeated a postponed fold without a pause. | 20 rows that awaited a repair took 45,198 of 50,000 tokens in 0.5 s, and 934,400 reads without a budget. | The fold waits for the short retention, as on a code. |
+| A delta that could not fold kept its whole log record allocated, uncounted. | 10 retained deltas kept 1,000 allocated. | After a fold, a stable delta leaves a batch that is over half erased. Counting whole batches would instead pause the group's writes after about 128 records. |
+| Without etcd, the leader aborted at its epoch's last commit index, and reads stopped too. | By calculation, 36 to 72 minutes at 500,000 rows/s with an optimizer state. | Writes pause until the next epoch. |
+
+`UnitFaults` does not detect a blind put that skips the retry memory, or one that does not wait for earlier epochs, within 24 seeds. `BlindPut` has a scripted test for each.
