@@ -39,6 +39,12 @@ bool is_due_to_shortened_history(const Status& status, const Limits& limits) {
          limits.deduplication_capacity < Limits{}.deduplication_capacity;
 }
 
+// A known issue: see Migration.AWriteToAnExpiredSourceSurvivesALostAttempt.
+bool is_due_to_expired_source(const Status& status, const SimulatedCluster& cluster, TableId entry_id) {
+  return status.code == ErrorCode::kOutcomeUnknown && status.message.ends_with("was dropped") &&
+         cluster.get_catalog().find_table(entry_id) == nullptr;
+}
+
 // Returns whether a write may end with `status` although its group is available.
 bool is_permitted_write_result(const Status& status, const RecordedTable& table, const Limits& limits) {
   const bool refuses_unwritten_rows = table.spec.options.unwritten_rows == UnwrittenRows::kError;
@@ -288,10 +294,12 @@ void Workload::start_write(Worker& worker, Target& target, Duration timeout) {
   }
   const Duration deadline = worker.client->get_process()->get_runtime().get_time() + timeout;
   worker.call = worker.client->start_write(
-      *target.table, kind, std::move(ids), timeout, [this, &worker, &target, deadline](const Status& status) {
+      *target.table, kind, std::move(ids), timeout,
+      [this, &worker, &target, deadline, entry_id = target.table->spec.id](const Status& status) {
         const bool is_late = worker.client->get_process()->get_runtime().get_time() >= deadline;
         const bool has_failed =
-            is_late || !is_permitted_write_result(status, *target.table, cluster_.config.limits);
+            is_late || (!is_permitted_write_result(status, *target.table, cluster_.config.limits) &&
+                        !is_due_to_expired_source(status, cluster_, entry_id));
         if ((has_failed && options_.must_writes_finish) || status.code == ErrorCode::kInvalidArgument ||
             status.code == ErrorCode::kStaleHandle ||
             (status.code == ErrorCode::kNotFound && !target.table->may_be_dropped)) {
