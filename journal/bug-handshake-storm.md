@@ -26,10 +26,24 @@ One run each, on cores that compilers used too. The clients were threads of 12 p
 
 **Wrong guess:** that TLS was the cause. With the handshakes down to 7,029, as many lookups failed as before.
 
+## A retry waited for the wrong handshakes
+
+**Symptom.** With UDP dropped and TLS handshakes of 8 s, a lookup of one row from three servers timed out after 15 s, in 6 of 16 concurrent runs of test_handshake_backlog.py.
+
+**Cause.** The row's own server is tested first, and its connection opens after 8 s. By then its read had counted as lost, and the retry's plan had avoided that suspect.
+Both servers of the new recovery set were in their handshake, so the last rule above withheld every hedge and retry, although their tests had not even started.
+
+| rule for withholding hedges and retries | result |
+|---|---|
+| Count only the servers of the rows' own positions | 16 of 16 passed, but 4 took 4 to 7 s longer. A single row never waits under this rule, so its retries were in their backoff when the connection opened |
+| **Count the late servers as before, and require a direct read among those that wait** | 24 of 24 passed, within about 2 s of each other. The retry hedges back to the row's own server, and then waits |
+
+**Wrong guess:** that the transport discarded the opened connection. Its rule is unchanged, so without UDP, a lookup that needs several servers still waits for their slow TLS handshakes one after another.
+
 ## What is left
 
 With 49 servers and 512 ids per lookup on those 4 cores, 569 to 1,760 of 4,096 lookups timed out in three runs of similar builds, and no server was evicted. That is 200,000 sessions and 2 M rows.
 TLS still took 22 to 27% of the CPU time, for about five tests per client. A node could delay clients' TLS handshakes while hellos are queued; that is not built.
 And nearly every row was requested twice, because its read had expired while it waited for the handshake.
 
-**Tests.** tests/python/test_handshake_backlog.py, `LazyConnectionTest.OpensFewStreamsToANodeThatLacksCpuTime` and `DatagramRead.IsNotRepeatedWhileMostServersAreInTheirHandshake`.
+**Tests.** tests/python/test_handshake_backlog.py, `LazyConnectionTest.OpensFewStreamsToANodeThatLacksCpuTime`, `OnlyTheDirectHandshakeEnds.*` and `DatagramRead.IsNotRepeatedWhileMostServersAreInTheirHandshake`.

@@ -167,15 +167,22 @@ bool ReadRetrier::is_general_delay(ReadBatch& batch, Duration due_time) const {
 }
 
 // Slow handshakes with most servers are a sign of load, and the reads are not lost while they wait for them.
+// A direct read must be among those that wait. The servers of other recovery sets were contacted later, so
+// their handshakes may end long after that of the row's own server.
 bool ReadRetrier::is_starting(ReadBatch& batch, Duration latency) const {
   absl::btree_set<ServerId> late_servers;
+  absl::btree_set<ServerId> direct_servers;
   for (const SymbolRead& read : batch.get_reads()) {
-    if (batch.is_outstanding(read)) late_servers.insert(read.source.server);
+    if (!batch.is_outstanding(read)) continue;
+    late_servers.insert(read.source.server);
+    if (read.source.position == batch.get_attempt(read).target->item.position)
+      direct_servers.insert(read.source.server);
   }
-  const size_t starting_count = std::ranges::count_if(
-      late_servers, [&](ServerId server) { return sender_.get_startup_delay(server) > latency; });
-  return starting_count >
-         std::max({size_t{layout_.get_parameters().fault_limit}, late_servers.size() / 2, size_t{1}});
+  const auto is_in_handshake = [&](ServerId server) { return sender_.get_startup_delay(server) > latency; };
+  const size_t starting_count = std::ranges::count_if(late_servers, is_in_handshake);
+  return std::ranges::any_of(direct_servers, is_in_handshake) &&
+         starting_count >
+             std::max({size_t{layout_.get_parameters().fault_limit}, late_servers.size() / 2, size_t{1}});
 }
 
 void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {

@@ -60,6 +60,37 @@ TEST_F(DatagramRead, IsNotRepeatedWhileMostServersAreInTheirHandshake) {
   EXPECT_FALSE(take_message<PlanRequest>(1s).message.items.empty());
 }
 
+class OnlyTheDirectHandshakeEnds : public DatagramRead {
+ protected:
+  // Starts a lookup and answers only its plan requests for 8 s. Then only the row's own server answers.
+  // Returns the reads that have waited for the handshakes.
+  std::vector<Sent<ReadRequest>> wait_for_handshake() {
+    network_.handshake_duration = 1h;
+    start_lookup({kRow}, 15s);
+    std::vector<Sent<ReadRequest>> reads = answer_plan(take_message<PlanRequest>());
+    for (const Duration end_time = get_time() + 8s; get_time() < end_time; run_for(1ms)) {
+      std::ranges::move(network_.take_messages<ReadRequest>(), std::back_inserter(reads));
+      for (const auto& request : network_.take_messages<PlanRequest>())
+        std::ranges::move(answer_plan(request), std::back_inserter(reads));
+    }
+    network_.host_without_handshake = reads.at(0).host;
+    for (const NodeConfig& server : config_.servers) silent_hosts_.insert(server.name);
+    EXPECT_EQ(silent_hosts_.erase(reads.at(0).host), 1);
+    return reads;
+  }
+};
+
+TEST_F(OnlyTheDirectHandshakeEnds, AndAWaitingReadCompletesTheLookup) {
+  answer_reads(wait_for_handshake());
+  expect_rows(calls_.back());
+}
+
+TEST_F(OnlyTheDirectHandshakeEnds, AndARetryReplacesTheExpiredReads) {
+  wait_for_handshake();
+  serve_until_complete(calls_.back());
+  expect_rows(calls_.back());
+}
+
 TEST_F(DatagramRead, OpensNoStreamAfterFailuresOtherThanLosses) {
   Sent<ReadRequest> read = request_row();
   for (int count = 0; count < 4; ++count) {

@@ -34,7 +34,9 @@ class ScriptedNetwork final : public Network {
   }
   Role get_role() const override { return role; }
   size_t get_queued_bytes(ConnectionId /*connection*/) override { return 0; }
-  Duration get_handshake_duration(ConnectionId /*connection*/) override { return handshake_duration; }
+  Duration get_handshake_duration(ConnectionId connection) override {
+    return connection == find_connection(host_without_handshake) ? Duration{} : handshake_duration;
+  }
   void close(ConnectionId connection) override { peers_.erase(connection); }
   size_t get_datagram_capacity(ConnectionId /*connection*/) override { return datagram_capacity; }
   bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
@@ -100,6 +102,7 @@ class ScriptedNetwork final : public Network {
   Role role = Role::kNode;
   Urgency last_urgency = Urgency::kImmediate;
   Duration handshake_duration{};
+  std::string host_without_handshake;  // `handshake_duration` does not apply to it.
   size_t datagram_capacity = 0;
 
  private:
