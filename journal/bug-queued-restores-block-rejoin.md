@@ -12,5 +12,6 @@
 
 **Limit.** While restores continue, the wait has no bound. An independent tester (a model) restored once per second under a used-up read budget: the server had not joined after 150 s, and joined 13 s after the last restore.
 Without restores it joined after 125 s (one run each). No fix was tried.
+Seed 1100003056 at 2be01cb7 reaches this limit: with a read budget of 500, a pass took up to 30 s, and 8 restores came in 53 s. `RepeatedRestores.LetAServerCatchUp` expects the failure.
 
 **Test.** `RepairBacklog.QueuedRestoresOfOneSnapshotShareTheirCopying`.

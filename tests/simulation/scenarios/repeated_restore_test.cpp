@@ -1,0 +1,31 @@
+// A server that catches up while a table is restored faster than its peers copy the rows back.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/snapshot_scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+using RepeatedRestores = SnapshotScenario;
+
+// Expected to fail: a peer answers no digest request for a table while it has an unfinished restore.
+TEST_F(RepeatedRestores, LetAServerCatchUp) {
+  start_cluster({.read_budget = 200});
+  create_source({.row_count = 3000, .dimension = 4});
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  cluster_->servers[0].crash();
+  run_for(3s);
+  for (int count = 0; count < 60; ++count, run_for(1s)) {
+    ASSERT_EQ(put_value({0, 1}, 2), ErrorCode::kOk);
+    restore_snapshot("checkpoint");
+    cluster_->servers[0].start();
+  }
+  const MemberState state = cluster_->get_view(0).members[0].state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, MemberState::kInSync), "MemberState::kInSync");
+  EXPECT_TRUE(cluster_->wait_until_in_sync(120s));
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
