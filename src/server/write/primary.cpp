@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxActiveBytes = uint64_t{16} << 20U;
 constexpr uint32_t kMinCountedHolders = 8;
 constexpr size_t kMaxBatchWrites = 1024;
+// Rows wait for the next epoch from here on. The remaining versions suffice for those that have started.
+constexpr uint32_t kMaxVersionCounter = UINT32_MAX - (uint32_t{1} << 28U);
 // The leader commits whole units, so one unit is by how much a group can exceed `unstable_commits`.
 constexpr size_t kMinUnstableUnits = 64;
 constexpr size_t kMaxUnusedBytes = 2 * kMaxActiveBytes / kMinCountedHolders;
@@ -178,7 +180,7 @@ void Primary::schedule_progress(Duration time) {
 // here, where the order is fair.
 bool Primary::has_capacity() const {
   const Duration round_duration = context_.environment.config.get_round_duration();
-  return active_bytes_ < kMaxActiveBytes &&
+  return active_bytes_ < kMaxActiveBytes && version_counter_ < kMaxVersionCounter &&
          (loading_count_ < 2 ||
           2 * loading_count_ * round_duration < context_.get_timing().heartbeat_interval);
 }
