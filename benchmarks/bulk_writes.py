@@ -314,7 +314,7 @@ def main() -> None:
         start_system = start_valkey if name == "valkey" else functools.partial(start_batchstore, name)
         with (
             tempfile.TemporaryDirectory(dir=options.dir) as directory,
-            start_system(Path(directory), options) as system,
+            start_system(Path(directory).resolve(), options) as system,
         ):
             for operation in options.operations:
                 print(

@@ -42,7 +42,7 @@ The folds of the last second are not counted, and those of the second before the
 
 So an add takes 1.2 to 1.6 times Valkey's CPU time. That is within the target of twice, but does not beat it.
 
-`benchmarks/lock_step_training.py --servers 3 --trainers 4 --read-budget 100000 --steps 80` reads and adds rows of 2 KiB at Zipf 1.1, on tmpfs:
+`benchmarks/lock_step_training.py --servers 3 --trainers 4 --read-budget 100000 --steps 80`, which [has been removed](speed-targets.md#one-benchmark-for-trainers), read and added rows of 2 KiB at Zipf 1.1, on tmpfs:
 
 | table | rows/s, by quarter of the run | CPU µs per row: nodes + trainers | step p50; max, ms | a server's peak MB |
 |---|---|---|---|---|
