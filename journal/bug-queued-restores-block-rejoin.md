@@ -15,3 +15,4 @@ Without restores it joined after 125 s (one run each). No fix was tried.
 Seed 1100003056 at 2be01cb7 reaches this limit: with a read budget of 500, a pass took up to 30 s, and 8 restores came in 53 s. `RepeatedRestores.LetAServerCatchUp` expects the failure.
 
 **Test.** `RepairBacklog.QueuedRestoresOfOneSnapshotShareTheirCopying`.
+Seed 1210004466 at efe5e899 has the same symptom and budget. Its last 25 s had no restore, so it may have another cause.

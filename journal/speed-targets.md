@@ -42,6 +42,9 @@ The runs alternated, and cells list them in order. 96442837 ran on 480 servers o
 | CPU seconds that the host withheld | 3; 53; 3 | 66; 19; 3 | | |
 
 33c61be2 was meant to win back half of the servers' added CPU time in `slice-closed`. These runs show no gain, and the cause is not isolated. On 480 servers, large lookups cost the servers the same as before.
+The suspect is the [session stream's retained copy](session-streams.md#cleartext-costs-the-servers-more), which was a gain with encryption; these cases have none.
+
+`small-lone` became more expensive after 26291b06, when servers began to read `/proc/stat`. That guess was wrong or incomplete: on 49 lightly loaded servers, those reads are 1.2% of the samples.
 
 ## Writes against 96442837
 
