@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
@@ -12,6 +13,8 @@ from support.local_cluster import EXECUTABLE, TOLERANT_TIMING, run_batchstore, w
 
 IDS = np.arange(600)
 ONES = np.ones((len(IDS), 4), np.float32)
+# After this long without a reply, a client is idle: it asks the leader before it sends a write.
+VIEW_LIFETIME_SECONDS = 1
 
 
 def start_two_pools(start_cluster, *options):
@@ -36,6 +39,7 @@ def test_idle_handles_work_while_the_source_pool_is_down(start_cluster, gateway_
     names = [node["name"] for node in cluster.list_nodes(pool="default")]
     for name in names:
         cluster.signal_node(name, signal_number)
+    time.sleep(VIEW_LIFETIME_SECONDS)
     writer.add(IDS, ONES)
     np.testing.assert_array_equal(reader.get(IDS), 2 * ONES)
     resizer.resize(1000)

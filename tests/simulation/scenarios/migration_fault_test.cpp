@@ -34,6 +34,20 @@ TEST_F(MigrationFault, IdleHandlesWorkWhileTheSourcePoolIsDown) {
   read_row(kRow, 1);
 }
 
+// Expected to fail: a client with a recent view sends an attempt, which only the source could settle.
+TEST_F(MigrationFault, ABusyClientWritesWhileTheSourcePoolIsDown) {
+  start_pools();
+  put_rows(0, 100);
+  const PendingCall migration = start_migration();
+  wait_for_entry(MigrationRole::kDestination, TableState::kSealed);
+  read_row(kRow, 1);
+  EXPECT_EQ(wait_for_migration(migration).message, "");
+  stop_source_pool();
+  const ErrorCode code = wait_for_call(start_write(WriteKind::kAdd, {kRow}, 1));
+  EXPECT_EQ(code, ErrorCode::kOutcomeUnknown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
+}
+
 TEST_F(MigrationFault, AnIdleHandleResizesItsTableWhileTheSourcePoolIsDown) {
   migrate_rows();
   stop_source_pool();
