@@ -18,5 +18,5 @@ settles no earlier attempt, since the source might have applied it before the sw
 **Tests.** `Migration.AWriteToAnExpiredSourceSurvivesALostAttempt` expects the failure. The random workload permits this result only if the entry with which the call began has left the catalog.
 
 **The same doubt with a failed source.** `test_idle_handles_work_while_the_source_pool_is_down` failed whenever its migration took under a second: the writer's view was then recent, so it sent an attempt
-to a dead primary. It had passed only on slow machines. The test now lets its client become idle, and `MigrationFault.ABusyClientWritesWhileTheSourcePoolIsDown` expects the other case to fail.
+to a dead primary. It had passed only on slow machines. The test now lets its client become idle, and `MigrationFault.AWriteWithARecentViewSurvivesTheLossOfTheSourcePool` expects the other case to fail.
 An attempt whose connection was never established cannot have been applied, but the client does not track that.

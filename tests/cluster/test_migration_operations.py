@@ -13,8 +13,8 @@ from support.local_cluster import EXECUTABLE, TOLERANT_TIMING, run_batchstore, w
 
 IDS = np.arange(600)
 ONES = np.ones((len(IDS), 4), np.float32)
-# After this long without a reply, a client is idle: it asks the leader before it sends a write.
-VIEW_LIFETIME_SECONDS = 1
+# Exceeds kMaxCommitIndexAge, after which a client asks the leader before it sends a write.
+IDLE_SECONDS = 1.2
 
 
 def start_two_pools(start_cluster, *options):
@@ -39,7 +39,7 @@ def test_idle_handles_work_while_the_source_pool_is_down(start_cluster, gateway_
     names = [node["name"] for node in cluster.list_nodes(pool="default")]
     for name in names:
         cluster.signal_node(name, signal_number)
-    time.sleep(VIEW_LIFETIME_SECONDS)
+    time.sleep(IDLE_SECONDS)
     writer.add(IDS, ONES)
     np.testing.assert_array_equal(reader.get(IDS), 2 * ONES)
     resizer.resize(1000)

@@ -35,7 +35,7 @@ TEST_F(MigrationFault, IdleHandlesWorkWhileTheSourcePoolIsDown) {
 }
 
 // Expected to fail: a client with a recent view sends an attempt, which only the source could settle.
-TEST_F(MigrationFault, ABusyClientWritesWhileTheSourcePoolIsDown) {
+TEST_F(MigrationFault, AWriteWithARecentViewSurvivesTheLossOfTheSourcePool) {
   start_pools();
   put_rows(0, 100);
   const PendingCall migration = start_migration();
