@@ -108,3 +108,8 @@ Twice one table allows 1.6 µs per table. The I/O thread takes 0.8, and the lead
 The target needs an interface with one array of ids and one of rows.
 
 Each heartbeat made the scrubber visit every table twice, which was 14% of all samples with 1,000 tables. Once per second, it is 1%. `CatchUp::begin_scan` still does so, for 2%.
+
+## Open: the demonstration takes two rounds
+
+Its 40 workers ask for one row early in a round. At 96442837 they shared one round, in two runs; at 5d6dfd4a they take two, in three runs, and three replicas take 12.
+The likely cause is planning at once: the first request gets the present round, and the other 39 wait for the next. The demonstration's test only compares the two layouts, so it passed.

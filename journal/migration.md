@@ -94,3 +94,8 @@ A table of 1,000 rows migrates in 0.60 to 0.82 s. The two snapshots take 130 to 
 The simulator needs 0.42 s without any CPU time, because its eleven catalog changes follow one another, and the cuts wait for heartbeats of 50 ms. Proposing a view at once after each change gained nothing clear (means of ten: 0.60 and 0.58 s), and was not kept.
 
 `KEEP_CUT` has only a test of the stored view. A scripted takeover with an aborted delta passes without the rule too: the new leader is told of no such delta, probably because the holders have erased it before the cut is final.
+
+## Open: a read that needs the catalog while etcd is down
+
+Seeds 1210009446 and 1210018902 at efe5e899 fail a read with "timed out accessing the table catalog". In the first, etcd stopped during a migration. A handle reads the catalog to follow
+a migrated table, so that lookup probably depends on etcd, which no other does. The cause is unconfirmed, and there is no scripted test yet.
