@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 
 #include "code/batch_code.h"
 
@@ -37,9 +36,11 @@ class ParityCode final : public BatchCode {
 
   // Every pair of positions is a codeword.
   Weight bound_min_weight(std::span<const Weight> weights) const override {
-    std::array<Weight, 2> lightest{};
-    std::ranges::partial_sort_copy(weights, lightest);
-    return static_cast<Weight>(lightest[0] + lightest[1]);
+    std::pair<Weight, Weight> lightest = std::minmax(weights[0], weights[1]);
+    for (const Weight weight : weights.subspan(2)) {
+      lightest = {std::min(lightest.first, weight), std::clamp(weight, lightest.first, lightest.second)};
+    }
+    return static_cast<Weight>(lightest.first + lightest.second);
   }
 
  private:
