@@ -95,7 +95,8 @@ The simulator needs 0.42 s without any CPU time, because its eleven catalog chan
 
 `KEEP_CUT` has only a test of the stored view. A scripted takeover with an aborted delta passes without the rule too: the new leader is told of no such delta, probably because the holders have erased it before the cut is final.
 
-## Open: a read that needs the catalog while etcd is down
+## A read that needed etcd
 
-Seeds 1210009446 and 1210018902 at efe5e899 fail a read with "timed out accessing the table catalog". In the first, etcd stopped during a migration. A handle reads the catalog to follow
-a migrated table, so that lookup probably depends on etcd, which no other does. The cause is unconfirmed, and there is no scripted test yet.
+Seeds 1210009446 and 1210018902 at efe5e899 failed a read with "timed out accessing the table catalog" while etcd was down. The first guess was that following a migration always needs etcd. It does not: a list then takes the
+cached catalog of one leader per pool. Both seeds had retired the last group of a pool, and a retired group refused to answer from its cache, since it may miss its pool's changes. So no leader of that pool answered.
+A group now answers if all groups of its pool are retired. Having the client skip such a pool was rejected on paper: the other pools' leaders need not know of the retirement.

@@ -44,6 +44,16 @@ uint32_t CatalogService::count_active_groups() const {
                                 catalog_.group_count);
 }
 
+// A change of a pool's tables awaits its active groups that are not retired. Without those, it has no tables.
+bool CatalogService::has_all_pool_changes() const {
+  const ClusterConfig& config = environment_.config;
+  const GroupId group = config.coordinators[environment_.index].group;
+  const auto is_retired = [&](GroupId other) { return catalog_.get_group_use(other) == GroupUse::kRetired; };
+  return group < count_active_groups() &&
+         (!is_retired(group) ||
+          std::ranges::all_of(config.list_groups(config.get_pool_id(group)), is_retired));
+}
+
 CatalogReply CatalogService::make_reply(bool may_use_cache,
                                         const absl::StatusOr<CatalogReply>& result) const {
   const absl::Status status = result.ok() || may_use_cache ? check_groups_known() : result.status();
@@ -66,10 +76,7 @@ void CatalogService::refresh_catalog(absl::AnyInvocable<void(const absl::Status&
 }
 
 void CatalogService::handle_request(const CatalogRequest& request, ReplyCallback on_reply) {
-  // Only the active groups have applied every acknowledged change of their pool's tables.
-  const GroupId group = environment_.config.coordinators[environment_.index].group;
-  const bool may_use_cache = is_any_of<ListTables>(request.command) && group < count_active_groups() &&
-                             catalog_.get_group_use(group) != GroupUse::kRetired;
+  const bool may_use_cache = is_any_of<ListTables>(request.command) && has_all_pool_changes();
   const bool uses_cache = may_use_cache && is_store_stalled_;
   if (!uses_cache && operations_.size() >= kMaxQueuedOperations)
     return on_reply({request.request_id, ReplyCode::kBusy});

@@ -59,6 +59,7 @@ class CatalogService {
     int conflict_count = 0;
   };
 
+  bool has_all_pool_changes() const;
   CatalogReply make_reply(bool may_use_cache, const absl::StatusOr<CatalogReply>& result) const;
   void enqueue_operation(Operation operation);
   void set_catalog(Catalog catalog);

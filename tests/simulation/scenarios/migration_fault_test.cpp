@@ -48,6 +48,17 @@ TEST_F(MigrationFault, AWriteWithARecentViewSurvivesTheLossOfTheSourcePool) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
 }
 
+TEST_F(MigrationFault, AnIdleHandleFindsItsTableWithoutEtcdWhileTheSourcePoolIsRetired) {
+  migrate_rows();
+  for (const GroupUse use : {GroupUse::kClosed, GroupUse::kRetired}) {
+    run_for(kOperationLeaseDuration + 5s);
+    for (const GroupId group : {0, 1})
+      ASSERT_EQ(run_command(SetGroupUse{group, use}).get_status().message, "");
+  }
+  cluster_->world.metadata.is_available = false;
+  EXPECT_EQ(wait_for_call(start_read({kRow}, 1)), ErrorCode::kOk);
+}
+
 TEST_F(MigrationFault, AnIdleHandleResizesItsTableWhileTheSourcePoolIsDown) {
   migrate_rows();
   stop_source_pool();
