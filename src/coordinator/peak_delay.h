@@ -3,12 +3,9 @@
 
 #include <algorithm>
 
-#include "common/types.h"
+#include "common/health_policy.h"
 
 namespace batchstore {
-
-// A delay is evidence of a failure only if it is this many times that of a node that has not failed.
-inline constexpr int kFailureDelayFactor = 4;
 
 class PeakDelay {
  public:
