@@ -95,5 +95,7 @@ struct BitSet {
 
 using PositionSet = BitSet<kMaxPositions>;
 using SlotSet = BitSet<kMaxSlots>;
+// Stripes of one bucket, by their index in it.
+using StripeSet = BitSet<256>;
 
 }  // namespace batchstore

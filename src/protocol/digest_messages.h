@@ -34,9 +34,11 @@ struct DigestRequest {
 struct DigestReply {
   static constexpr MessageType kType = MessageType::kDigestReply;
   uint64_t request_id = 0;
-  ReplyCode code = ReplyCode::kOk;  // kOk or kUnavailable.
-  std::vector<uint64_t> values;     // A digest or tag that the server cannot compute is random.
-  BATCHSTORE_FIELDS(request_id, code, values)
+  ReplyCode code = ReplyCode::kOk;      // kOk or kUnavailable.
+  std::vector<uint64_t> values;         // A digest or tag that the server cannot compute is random.
+  std::vector<uint16_t> symbol_counts;  // For kBucketDigests: what the server stores of each bucket.
+  uint64_t store_symbol_count = 0;      // What it stores of all tables.
+  BATCHSTORE_FIELDS(request_id, code, values, symbol_counts, store_symbol_count)
 };
 
 }  // namespace batchstore

@@ -42,6 +42,9 @@ struct Member {
   CommitIndex required_index = 0;  // Its disk has had the bytes of all its commits up to here.
   bool is_lagging = false;         // It is the primary only of rows that have no other holder in sync.
   LogStamp required_stamp = 0;     // The log of this server has durably reached it while in sync.
+  // Unless the epoch is 0, the position was taken from that server then, and has not been in sync since.
+  Epoch replacement_epoch = 0;
+  ServerId replaced_server = 0;
   std::string unknown_fields;
   bool operator==(const Member&) const = default;
 

@@ -64,6 +64,8 @@ enum class MessageType : uint8_t {
   kCatalogNotice,
   kWitnessFence,
   kWitnessFenceReply,
+  kTransferRequest,
+  kTransferReply,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

@@ -9,7 +9,7 @@
 namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging,
-                           required_stamp)
+                           required_stamp, replacement_epoch, replaced_server)
 
 BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 
@@ -68,7 +68,7 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
                            unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget,
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads, server_count,
-                           assignment_hash, missing_symbols)
+                           assignment_hash, missing_symbols, catch_up_percent, max_catch_up_seconds)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, group, group_use, remaining_table_count, server_count,
                            is_leader, accepts_reads, accepts_writes, view, readable, slow, unstable_commits,

@@ -60,7 +60,10 @@ struct ServerStatus {
   uint64_t symbols_scrubbed = 0;
   uint64_t pending_repairs = 0;
   uint64_t unscanned_buckets = 0;  // Not yet compared with peers in the current catch-up.
-  LatencyHistogram read_latency;   // From arrival to reply.
+  uint32_t catch_up_percent = 0;   // The share of a peer's symbol count that it has compared or rebuilt.
+  // What the rest takes with only the guaranteed tokens, if all of it differs. 0 without a read budget.
+  uint64_t max_catch_up_seconds = 0;
+  LatencyHistogram read_latency;  // From arrival to reply.
   LatencyHistogram write_latency;
   uint32_t read_budget = 0;  // That of its leader.
   uint64_t hot_copy_bytes = 0;

@@ -10,8 +10,7 @@
 namespace batchstore::storage {
 
 inline constexpr uint32_t kMaxBucketSymbols = 256;
-// Stripes of one bucket, by their index in it.
-using StripeSet = BitSet<kMaxBucketSymbols>;
+static_assert(std::is_same_v<StripeSet, BitSet<kMaxBucketSymbols>>);
 
 // What a bucket's index page says about one symbol.
 struct IndexEntry {

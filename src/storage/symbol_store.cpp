@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/errors.h"
 #include "storage/file_names.h"
+#include "storage/range_reader.h"
 #include "storage/recovery.h"
 #include "storage/scrub_positions.h"
 #include "storage/space_monitor.h"
@@ -38,6 +39,7 @@ class FileSymbolStore final : public SymbolStore {
         pages_(*symbol_files_, buffer_, reads_, std::move(index_cache)),
         reader_(files, *symbol_files_, index_, buffer_, reads_, pages_, cache_,
                 options.hit_rate_window_reads),
+        range_reader_(files, *symbol_files_, index_, reads_, pages_),
         checkpointer_(parts_, options.checkpoint_log_bytes, *recovered.checkpoint_size),
         space_(parts_, checkpointer_),
         writer_(index_, log_, buffer_, pages_, cache_, checkpointer_, space_, options),
@@ -111,6 +113,11 @@ class FileSymbolStore final : public SymbolStore {
     reader_.read_symbol(index_.resolve_stripe(table, stripe), stripe, mode, std::move(on_symbol));
   }
 
+  void read_symbol_range(TableId table, StripeId first, StripeId end,
+                         SymbolRangeCallback on_symbols) override {
+    range_reader_.read_range(get_table(table), first, end, std::move(on_symbols));
+  }
+
   void prefetch_cached_symbol(TableId table, StripeId stripe) const override {
     cache_.prefetch_value(index_.resolve_stripe(table, stripe), stripe);
   }
@@ -163,6 +170,27 @@ class FileSymbolStore final : public SymbolStore {
 
   void sync_imports(TableId /*table*/, Callback on_durable) override {
     checkpointer_.sync_imports(std::move(on_durable));
+  }
+
+  BucketContent get_bucket_content(TableId table_id, uint64_t bucket) const override {
+    const StoredBucket stored = resolve_bucket(table_id, bucket);
+    BATCHSTORE_CHECK(stored.table != nullptr);
+    const BucketSummary& summary = stored.table->get_summary(stored.bucket);
+    const uint32_t bucket_stripes = index_.find_table(table_id)->get_shape().bucket_stripes;
+    BucketContent content;
+    if (stored.table->get_shape().id != table_id) {
+      const size_t offset = stored.table->get_index_in_bucket(bucket * bucket_stripes);
+      summary.present.expand_set().visit_members([&](size_t index) {
+        if (index >= offset && index < offset + bucket_stripes) content.present.insert(index - offset);
+      });
+      return content;
+    }
+    content.present = summary.present.expand_set();
+    if (summary.is_packed()) return content;
+    content.sequential = stored.table->get_tagged_stripes(bucket);
+    content.accepts_imports =
+        !merges_added_buckets_ || !index_.plan_extension(table_id, bucket * bucket_stripes);
+    return content;
   }
 
   PageStripes get_page_stripes(TableId table_id, StripeId stripe) const override {
@@ -378,6 +406,7 @@ class FileSymbolStore final : public SymbolStore {
   BackgroundReads reads_;
   IndexPages pages_;
   SymbolReader reader_;
+  RangeReader range_reader_;
   Checkpointer checkpointer_;
   SpaceMonitor space_;
   SymbolWriter writer_;

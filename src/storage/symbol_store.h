@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "common/bit_set.h"
 #include "io/runtime.h"
 
 namespace batchstore {
@@ -123,6 +124,15 @@ struct PageEntries {
   uint64_t checksum = 0;          // Of their tags.
 };
 
+struct BucketContent {
+  StripeSet present;             // Not kAbsent.
+  StripeSet sequential;          // Those that read_symbol_range can yield, from adjacent slots.
+  bool accepts_imports = false;  // import_symbols would log none of the absent symbols.
+};
+
+// Receives one element per stripe, valid until the next call to the store.
+using SymbolRangeCallback = absl::AnyInvocable<void(std::span<const Bytes>)>;
+
 struct StoreOptions {
   // Log growth that triggers a checkpoint. The store raises it to twice the size of the last checkpoint,
   // and up to 16-fold while checkpoints would be less than 2 s apart. After 30 s, 1/16 of it suffices. After
@@ -192,6 +202,11 @@ class SymbolStore {
   void read_symbol(TableId table, StripeId stripe, absl::AnyInvocable<void(SymbolState, Bytes)> on_symbol) {
     read_symbol(table, stripe, ReadMode::kCached, std::move(on_symbol));
   }
+  // Reads the stripes from `first` to before `end` with one device read, which bypasses the caches. They must
+  // be BucketContent::sequential. Yields, never inline, the symbols as read_symbol would at that time, but no
+  // bytes for those that this read cannot verify, which may be intact.
+  virtual void read_symbol_range(TableId table, StripeId first, StripeId end,
+                                 SymbolRangeCallback on_symbols) = 0;
   // Returns what read_symbol would yield from the symbol cache, or else no bytes. Saves building a callback.
   // The bytes stay valid during further calls of this method.
   virtual Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) = 0;
@@ -232,6 +247,7 @@ class SymbolStore {
   // Takes a checkpoint, which concurrent calls share, so call it once for many imports.
   virtual void sync_imports(TableId table, Callback on_durable) = 0;
 
+  virtual BucketContent get_bucket_content(TableId table, uint64_t bucket) const = 0;
   virtual PageStripes get_page_stripes(TableId table, StripeId stripe) const = 0;
   virtual PageEntries get_page_entries(TableId table, uint64_t bucket) const = 0;
   // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0, and so has

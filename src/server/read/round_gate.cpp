@@ -216,6 +216,22 @@ size_t RoundGate::count_guaranteed_rounds() const {
   return static_cast<size_t>(std::min(overdue_count, round_count / kGuaranteedShareDivisor + 1));
 }
 
+void RoundGate::request_transfer_tokens(StripeKey first_stripe, size_t token_count, Callback on_tokens) {
+  BATCHSTORE_CHECK(token_count != 0);
+  transfer_waiters_.push_back(
+      {.stripe = first_stripe, .on_token = std::move(on_tokens), .token_count = token_count});
+  wake_at({});
+}
+
+// The demand lasts through the gaps between a peer's requests.
+size_t RoundGate::count_transfer_rounds() const {
+  const Duration interval = environment_.config.timing.heartbeat_interval;
+  const bool is_transferring =
+      !transfer_waiters_.empty() || environment_.runtime.get_time() - interval < last_transfer_time_;
+  if (!budget_.is_limited() || !is_transferring) return 0;
+  return static_cast<size_t>(interval / budget_.round_duration / kTransferShareDivisor + 1);
+}
+
 void RoundGate::add_maintenance_rounds(std::span<const RoundRange> idle, std::span<const Round> reserved) {
   if (!budget_.is_limited()) return;
   for (const RoundRange range : idle) {
@@ -242,7 +258,7 @@ uint32_t RoundGate::get_reserved_round_demand(size_t overdue_count) const {
   const size_t replenishment =
       spare_round_count_ < count_rounds(kUrgentReserveQuanta) / 2 ? count_rounds(2) : 0;
   const size_t demand = overdue_count + count_guaranteed_rounds() + urgent_waiters_.size() + replenishment;
-  return static_cast<uint32_t>(demand - std::min(demand, reserved_rounds_.size()));
+  return static_cast<uint32_t>(demand - std::min(demand, reserved_rounds_.size()) + count_transfer_rounds());
 }
 
 // A read that has gone before its round leaves that round to those that it has overtaken.
@@ -263,18 +279,28 @@ void RoundGate::spend_maintenance_token(StripeKey stripe, Round round, Duration 
   record_token(round, stripe, /*is_maintenance=*/true, now);
 }
 
+std::deque<RoundGate::Maintenance>& RoundGate::select_background_waiters() {
+  is_transfer_turn_ = !transfer_waiters_.empty() && (background_waiters_.empty() || !is_transfer_turn_);
+  return is_transfer_turn_ ? transfer_waiters_ : background_waiters_;
+}
+
 void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
-  Maintenance waiter = std::move(waiters.front());
+  if (&waiters == &transfer_waiters_) last_transfer_time_ = now;
+  Maintenance& first = waiters.front();
+  do {
+    spend_maintenance_token(first.stripe, round, now);
+  } while (--first.token_count != 0 && !budget_.is_limited());
+  if (first.token_count != 0) return;
+  Maintenance waiter = std::move(first);
   waiters.pop_front();
-  spend_maintenance_token(waiter.stripe, round, now);
   waiter.on_token();
 }
 
 void RoundGate::use_reserved_round(Duration now) {
   const Round round = reserved_rounds_.extract(reserved_rounds_.begin()).value();
-  if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds() == 0) {
+  if ((!urgent_waiters_.empty() || has_background_waiters()) && count_lag_rounds() == 0) {
     BATCHSTORE_PROBE("gate.reserved_round_used");
-    run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, round, now);
+    run_maintenance(urgent_waiters_.empty() ? select_background_waiters() : urgent_waiters_, round, now);
   } else if (get_idle_round_demand() != 0) {
     add_spare_round(round);
   }
@@ -303,10 +329,10 @@ Duration RoundGate::run_next_waiter(Duration now) {
     const size_t token_count = bucket_.count_tokens(now);
     if (token_count < count_required_tokens(*run)) return std::min(wake_time, get_wake_time(*run));
     finish_queued_reads(*run, std::min(token_count, get_pass_limit(*run)), Admission::kPassed, now);
-  } else if (is_due(!background_waiters_.empty() && has_spare_rounds(count_rounds(kUrgentReserveQuanta)),
+  } else if (is_due(has_background_waiters() && has_spare_rounds(count_rounds(kUrgentReserveQuanta)),
                     bucket_.get_token_time(budget_.token_burst / 2 + 1))) {
     // Background work leaves half the bucket to the next reads.
-    run_maintenance(background_waiters_, take_spare_round(), now);
+    run_maintenance(select_background_waiters(), take_spare_round(), now);
   } else {
     return wake_time;
   }

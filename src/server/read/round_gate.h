@@ -18,6 +18,9 @@
 
 namespace batchstore {
 
+// Transfers to peers that catch up get at least this fraction of a server's rounds, under any load.
+inline constexpr uint32_t kTransferShareDivisor = 8;
+
 class RoundGate {
  public:
   RoundGate(const ServerEnvironment& environment, ServerStatus& status);
@@ -49,6 +52,9 @@ class RoundGate {
   // Like a request that is not urgent, but rounds are reserved for it once it has waited for a heartbeat
   // interval.
   void request_guaranteed_maintenance(StripeKey stripe, Callback on_token);
+  // Calls `on_tokens`, never inline, after spending `token_count` tokens, which must be positive. They
+  // alternate with those of the requests that are not urgent, and rounds are reserved for them.
+  void request_transfer_tokens(StripeKey first_stripe, size_t token_count, Callback on_tokens);
   void add_maintenance_rounds(std::span<const RoundRange> idle, std::span<const Round> reserved);
   uint32_t get_idle_round_demand() const;
   // Returns whether maintenance spends rounds faster than heartbeats bring them.
@@ -70,6 +76,7 @@ class RoundGate {
     StripeKey stripe;
     Callback on_token;
     Duration overdue_time = Duration::max();  // From then on it needs a reserved round.
+    size_t token_count = 1;
   };
 
   RunQueue& get_queue(Lane lane) { return queues_[static_cast<size_t>(lane)]; }
@@ -77,6 +84,7 @@ class RoundGate {
   Round get_round(Duration time) const { return (time + clock_offset_) / budget_.round_duration; }
   Duration get_round_start(Round round) const;
   size_t count_guaranteed_rounds() const;
+  size_t count_transfer_rounds() const;
   bool claim_round(Round round);
   // `added_count` reads of its run precede it.
   Admission claim_grant(Round round, size_t added_count);
@@ -102,6 +110,9 @@ class RoundGate {
     return !budget_.is_limited() || spare_round_count_ > reserve;
   }
   void spend_maintenance_token(StripeKey stripe, Round round, Duration now);
+  bool has_background_waiters() const { return !background_waiters_.empty() || !transfer_waiters_.empty(); }
+  // Returns the background or the transfer waiters, in alternation if both exist.
+  std::deque<Maintenance>& select_background_waiters();
   void run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now);
   void use_reserved_round(Duration now);
   // Runs one waiter and returns `now`, or returns when the next one can run.
@@ -133,6 +144,9 @@ class RoundGate {
   size_t spare_round_count_ = 0;
   std::deque<Maintenance> urgent_waiters_;
   std::deque<Maintenance> background_waiters_;
+  std::deque<Maintenance> transfer_waiters_;
+  bool is_transfer_turn_ = false;
+  Duration last_transfer_time_ = Duration::min();  // Of the last token for a transfer.
 };
 
 }  // namespace batchstore
