@@ -39,10 +39,11 @@ if HAS_EXTENSION_API:
 
 if TYPE_CHECKING:
     from batchstore.torch._torchrec import EmbeddingBagCollection as EmbeddingBagCollection
+    from batchstore.torch._torchrec import EmbeddingCollection as EmbeddingCollection
 else:
 
     def __getattr__(name):
         # TorchRec is optional and slow to import.
-        if name == "EmbeddingBagCollection":
-            return importlib.import_module("batchstore.torch._torchrec").EmbeddingBagCollection
+        if name in ("EmbeddingBagCollection", "EmbeddingCollection"):
+            return getattr(importlib.import_module("batchstore.torch._torchrec"), name)
         raise AttributeError(f"module 'batchstore.torch' has no attribute {name!r}")

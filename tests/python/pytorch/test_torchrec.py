@@ -241,3 +241,43 @@ def test_new_keyed_optimizer_resumes_from_a_distributed_checkpoint(table, tmp_pa
     checkpoint.load({"model": model, "optimizer": (optimizer := create_optimizer())}, checkpoint_id=tmp_path)
     assert optimizer.state_dict()["state"]["weight"]["step"] == 3
     assert_close((run_steps(model, optimizer), table.get(ALL_IDS)), expected, rtol=0, atol=0)
+
+
+def make_sequence_configs(product_dimension=4):
+    return [
+        torchrec.EmbeddingConfig(100, 4, "users", feature_names=["a", "b"]),
+        torchrec.EmbeddingConfig(100, product_dimension, "products", feature_names=["c", "a"]),
+    ]
+
+
+@pytest.mark.parametrize("mode", ["eager", "prefetched", "compiled"])
+def test_a_sequence_collection_trains_like_torchrec(tables, mode):
+    configs = make_sequence_configs()
+    collection = batchstore.torch.EmbeddingCollection(tables, configs, need_indices=True, freeze=False)
+    reference = torchrec.EmbeddingCollection(configs, need_indices=True)
+    reference.load_state_dict(collection.state_dict())
+    optimizers = batchstore.torch.Adagrad(collection, 0.1), torch.optim.Adagrad(reference.parameters(), 0.1)
+    model = torch.compile(collection, backend="aot_eager") if mode == "compiled" else collection
+    for seed in range(3):
+        features = generate_features(seed)
+        outputs = [
+            {name: (each.values(), each.lengths(), each.weights()) for name, each in output.items()}
+            for output in (
+                model(collection.prefetch(features) if mode == "prefetched" else features),
+                reference(features),
+            )
+        ]
+        assert list(outputs[0]) == ["a@users", "b", "c", "a@products"]
+        assert_close(*outputs)
+        for output, optimizer in zip(outputs, optimizers, strict=True):
+            optimizer.zero_grad()
+            sum(values.sin().sum() for values, _, _ in output.values()).backward()
+            optimizer.step()
+    assert_close(collection.state_dict(), reference.state_dict())
+    for method in ("need_indices", "embedding_dim", "embedding_configs", "embedding_names_by_table"):
+        assert getattr(collection, method)() == getattr(reference, method)()
+
+
+def test_a_sequence_collection_refuses_different_dimensions(tables):
+    with pytest.raises(batchstore.InvalidArgumentError, match=r"embedding_dim values \[4, 8\]"):
+        batchstore.torch.EmbeddingCollection(tables, make_sequence_configs(8))
