@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -29,6 +29,7 @@ Measure = Callable[[list[Point]], ResultStream]
 
 COLD_WARMUP_FACTOR = 4
 EVICTION_WAIT_SECONDS = 2
+VALKEY_EXECUTABLE = "valkey-server"
 VALKEY_START_TIMEOUT_SECONDS = 60
 
 
@@ -134,51 +135,61 @@ def create_tls_options(directory: Path) -> list[object]:
 
 
 @contextlib.contextmanager
-def start_valkey(environment: Environment, directory: Path, uses_tls: bool) -> Iterator[Measure]:
-    """Start nodes in cluster mode that never meet, so that gossip costs the peer no CPU time."""
-    executable = "valkey-server"
-    scale = environment.scale
-    free_ports = find_free_ports(2 * scale.servers)
+def run_valkey_nodes(node_count: int, directory: Path, uses_tls: bool) -> Iterator[dict[int, int]]:
+    """Yield the process id of each node by its port.
+
+    The nodes are in cluster mode but never meet, so that gossip costs the peer no CPU time.
+    """
+    free_ports = find_free_ports(2 * node_count)
     ports, bus_ports = free_ports[::2], free_ports[1::2]
-    version = run_command([executable, "--version"]).strip()
-    peer: list[object] = [environment.build_directory / "valkey_peer", "--rows", scale.rows]
-    peer += ["--ports", ",".join(map(str, ports))]
-    peer += ["--tls"] if uses_tls else []
     tls_options = (
         [*create_tls_options(directory), "--tls-session-caching", "no", "--port", 0] if uses_tls else []
     )
-    nodes: dict[Path, subprocess.Popen[bytes]] = {}
-
-    def measure_point(point: Point) -> Result:
-        command = [*peer, *point.workload.list_options()]
-        run_command([*command, "--load-only"])
-        process_ids = [process.pid for process in nodes.values()]
-        modes = {"MGET": command, "GET": [*command, "--pipelined-gets"]}
-        results = {mode: run_with_cpu_usage(arguments, process_ids) for mode, arguments in modes.items()}
-        metrics = ("rows_per_second", "rows_per_cpu_second")
-        best = {metric: max(result[metric] for result in results.values()) for metric in metrics}
-        return best | {"modes": results, "version": version}
-
+    nodes: dict[int, subprocess.Popen[bytes]] = {}
     try:
         for port, bus_port in zip(ports, bus_ports, strict=True):
             node_file = directory / f"{port}.conf"
             node_file.write_text(f"{port:040x} :0@0 myself,master - 0 0 0 connected 0-16383\n")
             log_file = directory / f"{port}.log"
             log_file.touch()
-            command = [executable, "--bind", "127.0.0.1", "--dir", directory, "--save", ""]
+            command = [VALKEY_EXECUTABLE, "--bind", "127.0.0.1", "--dir", directory, "--save", ""]
             command += [*tls_options, "--tls-port" if uses_tls else "--port", port]
             command += ["--cluster-enabled", "yes", "--cluster-port", bus_port, "--logfile", log_file]
-            nodes[log_file] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
+            nodes[port] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
             # As batchstore's servers do without a read budget.
-            os.sched_setscheduler(nodes[log_file].pid, os.SCHED_BATCH, os.sched_param(0))
-        for log_file, process in nodes.items():
-            wait_for_log_line(process, log_file, "Cluster state changed: ok")
-        yield lambda points: (measure_point(point) for point in points)
+            os.sched_setscheduler(nodes[port].pid, os.SCHED_BATCH, os.sched_param(0))
+        for port, process in nodes.items():
+            wait_for_log_line(process, directory / f"{port}.log", "Cluster state changed: ok")
+        yield {port: process.pid for port, process in nodes.items()}
     finally:
         for process in nodes.values():
             process.kill()
         for process in nodes.values():
             process.wait()
+
+
+def measure_valkey(
+    build_directory: Path, nodes: dict[int, int], uses_tls: bool, options: Sequence[object]
+) -> Result:
+    """Load the rows, and return the better figures of MGET and pipelined GET. `options` are valkey_peer's."""
+    command = [build_directory / "valkey_peer", "--ports", ",".join(map(str, nodes)), *options]
+    command += ["--tls"] if uses_tls else []
+    run_command([*command, "--load-only"])
+    modes = {"MGET": command, "GET": [*command, "--pipelined-gets"]}
+    results = {mode: run_with_cpu_usage(arguments, list(nodes.values())) for mode, arguments in modes.items()}
+    metrics = ("rows_per_second", "rows_per_cpu_second")
+    best = {metric: max(result[metric] for result in results.values()) for metric in metrics}
+    return best | {"modes": results, "version": run_command([VALKEY_EXECUTABLE, "--version"]).strip()}
+
+
+@contextlib.contextmanager
+def start_valkey(environment: Environment, directory: Path, uses_tls: bool) -> Iterator[Measure]:
+    def measure_point(point: Point) -> Result:
+        options = ["--rows", environment.scale.rows, *point.workload.list_options()]
+        return measure_valkey(environment.build_directory, nodes, uses_tls, options)
+
+    with run_valkey_nodes(environment.scale.servers, directory, uses_tls) as nodes:
+        yield lambda points: (measure_point(point) for point in points)
 
 
 @contextlib.contextmanager
