@@ -54,7 +54,9 @@ class Systems:
         command = [executable, "bench", "--cluster", self.cluster_file, "--json", *load]
         command += ["--warmup", WARMUP_SECONDS, "--seconds", self.options.seconds]
         result = run_with_cpu_usage(command, self.process_ids)
-        if errors := {key: result[key] for key in ("wrong_rows", "stale_rows", "failed_batches") if result[key]}:
+        if errors := {
+            key: result[key] for key in ("wrong_rows", "stale_rows", "failed_batches") if result[key]
+        }:
             raise BenchmarkError(f"bench reported {errors}")
         return result
 

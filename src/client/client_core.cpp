@@ -195,6 +195,8 @@ void ClientCore::merge_nodes(const Topology& topology) {
 
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }
 
+const ClusterConfig& ClientCore::get_config() const { return state_->context.config; }
+
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }
 
 Status ClientCore::prepend_refusal(Duration start_time, Status result) const {

@@ -35,11 +35,18 @@ struct TableRows {
   std::span<uint64_t> versions;
 };
 
+// One of `count` disjoint subsets of a lookup's ids. Equal ids of a table are in the same one.
+struct LookupShare {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 struct LookupOptions {
   bool is_background = false;
   GenerationRange* generations = nullptr;  // If set, the call intersects it with the range of its rows.
   LookupTiming timing;
   bool uses_cache = true;
+  LookupShare share;  // The call validates all ids, but reads and writes the outputs of only these.
 };
 
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of
@@ -104,6 +111,7 @@ class ClientCore final : public PeerReader {
   void merge_nodes(const Topology& topology) override;
   void cancel_call(CallId call) override;
 
+  const ClusterConfig& get_config() const;
   const ClientStatistics& get_statistics() const;
   // See CallRegistry::prepend_refusal.
   Status prepend_refusal(Duration start_time, Status result) const;

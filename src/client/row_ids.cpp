@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <bit>
 #include <cstdlib>
+#include <numeric>
 
 namespace batchstore::client {
 
@@ -53,23 +53,37 @@ RepeatIndex::Array RepeatIndex::allocate_zeros(size_t count) {
   return values;
 }
 
-void RepeatIndex::add_ids(std::span<const int64_t> ids, size_t first_index, size_t end_index) {
-  const size_t mask = std::bit_ceil(ids.size() * 2) - 1;
-  if (first_index == 0) buckets_ = allocate_zeros(mask + 1);
-  uint32_t* const buckets = buckets_.get();
-  for (auto index = static_cast<uint32_t>(first_index); index < end_index; ++index) {
-    size_t bucket = mix_bits(static_cast<uint64_t>(ids[index])) & mask;
-    while (buckets[bucket] != 0 && ids[buckets[bucket] - 1] != ids[index]) bucket = (bucket + 1) & mask;
-    if (buckets[bucket] == 0) {
-      buckets[bucket] = index + 1;
-      continue;
-    }
-    if (!links_) links_ = allocate_zeros(ids.size());
-    uint32_t& first_link = links_.get()[buckets[bucket] - 1];
-    links_.get()[index] = first_link | kRepeatFlag;
-    first_link = index;
+RepeatIndex::RepeatIndex(std::span<const int64_t> ids) {
+  start_indexing(ids.size());
+  for (uint32_t index = 0; index < ids.size(); ++index) add_id(ids, index);
+  finish_indexing();
+}
+
+void RepeatIndex::start_indexing(size_t id_count) {
+  bucket_count_ = id_count * kBucketsPerId + 1;
+  buckets_ = allocate_zeros(bucket_count_);
+}
+
+void RepeatIndex::link_repeat(size_t id_count, uint32_t first_index, uint32_t index) {
+  if (!links_) links_ = allocate_zeros(id_count);
+  uint32_t& first_link = links_.get()[first_index];
+  links_.get()[index] = first_link | kRepeatFlag;
+  first_link = index;
+}
+
+size_t select_share(std::span<const int64_t> ids, size_t first_index, LookupShare share,
+                    std::span<uint32_t> indexes) {
+  if (share.count == 1) {
+    std::iota(indexes.begin(), indexes.end(), static_cast<uint32_t>(first_index));
+    return indexes.size();
   }
-  if (end_index == ids.size()) buckets_.reset();
+  size_t count = 0;
+  for (size_t index = first_index; index < first_index + indexes.size(); ++index) {
+    indexes[count] = static_cast<uint32_t>(index);
+    count +=
+        scale_id_hash(ids[index], share.count) == share.index ? 1 : 0;  // A branch would be unpredictable.
+  }
+  return count;
 }
 
 }  // namespace batchstore::client

@@ -1,5 +1,6 @@
 #include "client/api/client_engine.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -40,11 +41,13 @@ Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::file
 
 Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const ClusterAccess> access,
                                                            const ClientOptions& options,
-                                                           uint32_t io_thread_count) {
+                                                           uint32_t io_thread_count,
+                                                           MutableBytes cache_memory) {
   absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::create();
   if (!loop.ok()) return convert_status(ErrorCode::kUnavailable, loop.status());
   auto engine = std::make_unique<ClientEngine>();
   engine->access = std::move(access);
+  engine->options = options;
   engine->lookup_recorder = LookupRecorder(options.slow_lookup_threshold);
   engine->loop = *std::move(loop);
   engine->lateness_probe = std::make_unique<LatenessProbe>(*engine->loop);
@@ -54,8 +57,7 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
                            {.encryption = engine->access->encryption, .io_thread_count = io_thread_count});
   });
   if (!network_status.ok()) return convert_status(ErrorCode::kUnavailable, network_status);
-  MutableBytes cache_memory;
-  if (options.cache_bytes != 0) {
+  if (options.cache_bytes != 0 && cache_memory.empty()) {
     auto segment = open_cache_segment(engine->access->config, options);
     if (!segment.ok()) {
       return Status{ErrorCode::kInvalidArgument,
@@ -64,7 +66,9 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
     }
     engine->cache_segment = *std::move(segment);
     cache_memory = engine->cache_segment->get_memory();
+    ABSL_ANNOTATE_BENIGN_RACE_SIZED(cache_memory.data(), cache_memory.size(), "a reader verifies its copy");
   }
+  engine->cache_memory = cache_memory;
   engine->core = std::make_unique<ClientCore>(engine->access->config, /*layout=*/nullptr, *engine->loop,
                                               *engine->network, options, cache_memory);
   return engine;

@@ -26,14 +26,18 @@ Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::file
 inline constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365 * 10);
 
 struct ClientEngine {
+  // Unless `cache_memory` is empty, the engine uses that cache of another engine, which must outlive it.
   static Result<std::unique_ptr<ClientEngine>> create(std::shared_ptr<const ClusterAccess> access,
                                                       const ClientOptions& options,
-                                                      uint32_t io_thread_count = 0);
+                                                      uint32_t io_thread_count = 0,
+                                                      MutableBytes cache_memory = {});
 
   std::shared_ptr<const ClusterAccess> access;
+  ClientOptions options;
   std::unique_ptr<EventLoop> loop;
   std::unique_ptr<Network> network;
-  std::unique_ptr<cache::SharedSegment> cache_segment;  // Null without a cache.
+  std::unique_ptr<cache::SharedSegment> cache_segment;  // Null without a cache of its own.
+  MutableBytes cache_memory;
   std::unique_ptr<ClientCore> core;
   std::unique_ptr<LatenessProbe> lateness_probe;  // For the calls that are not on rows.
   LookupRecorder lookup_recorder;

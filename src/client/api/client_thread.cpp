@@ -44,10 +44,6 @@ std::tuple<PoolId, size_t, bool> get_lookup_key(const CallPart& part) {
 
 }  // namespace
 
-void merge_status(Status& total, Status status) {
-  if (total.ok() || status.code == ErrorCode::kOutcomeUnknown) total = std::move(status);
-}
-
 Status make_forked_client_status() {
   return {ErrorCode::kInvalidArgument, "the client was connected before fork(); connect again"};
 }
@@ -62,6 +58,7 @@ Operation fail_operation(Status status, const CompletionCallback& on_complete) {
 std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> engine) {
   auto thread = std::make_shared<ClientThread>();
   thread->engine_ = std::move(engine);
+  thread->dispatcher_ = std::make_unique<LookupDispatcher>(*thread->engine_);
   thread->fork_count_ = get_fork_count();
   thread->thread_ = start_background_thread("batchstore-io", [thread] { thread->run_loop(); });
   return thread;
@@ -72,6 +69,7 @@ bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_c
 void ClientThread::run_loop() {
   engine_->loop->run();
   const std::scoped_lock lock(mutex_);
+  dispatcher_.reset();
   engine_.reset();
 }
 
@@ -255,7 +253,7 @@ void ClientThread::start_lookups(const OperationPointer& operation) {
       lookups.push_back({part->spec.get(), part->ids, part->rows, part->versions});
     options.uses_cache = remaining[0]->uses_cache;
     remaining[0]->call =
-        engine_->core->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
+        dispatcher_->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
   }
 }
 
@@ -315,7 +313,7 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   record_lookup(*operation);
   {
     const std::scoped_lock lock(mutex_);
-    statistics_ = engine_->core->get_statistics();
+    statistics_ = dispatcher_->get_statistics();
     engine_->lookup_recorder.fill_statistics(statistics_);
   }
   OperationRequest& request = operation->request;
@@ -363,7 +361,7 @@ void ClientThread::cancel_operation(const OperationPointer& operation) {
   }
   if (operation->phase == Phase::kRunning) operation->phase = Phase::kCancelling;
   for (const CallPart& part : operation->request.parts) {
-    if (operation->phase == Phase::kCancelling) engine_->core->cancel_call(part.call);
+    if (operation->phase == Phase::kCancelling) dispatcher_->cancel_call(part.call);
   }
 }
 
@@ -384,6 +382,7 @@ void ClientThread::stop() {
     engine_->loop->post([this] {
       queued_writes_.clear();
       for (const OperationPointer& operation : std::exchange(operations_, {})) cancel_operation(operation);
+      dispatcher_->stop();
       engine_->loop->stop();
     });
   }

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "client/api/callback_thread.h"
-#include "client/api/client_engine.h"
+#include "client/api/lookup_dispatcher.h"
 #include "client/api/table_binding.h"
 
 namespace batchstore {
@@ -53,8 +53,6 @@ struct OperationRequest {
   LookupPhases* phases = nullptr;  // See CallOptions.
 };
 
-// Keeps the first error, except that an unknown outcome replaces any other.
-void merge_status(Status& total, Status status);
 Status make_forked_client_status();
 // Returns a completed operation, having called `on_complete` if it is set.
 Operation fail_operation(Status status, const CompletionCallback& on_complete);
@@ -112,6 +110,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   void release_dependents(const Operation::State& write);
 
   std::unique_ptr<ClientEngine> engine_;
+  std::unique_ptr<LookupDispatcher> dispatcher_;
   uint64_t fork_count_ = 0;
   std::thread thread_;
   std::shared_ptr<CallbackThread> callback_thread_ = std::make_shared<CallbackThread>();

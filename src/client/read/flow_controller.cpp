@@ -79,7 +79,8 @@ size_t FlowController::get_plan_rows(const ReadOptions& options, Lane lane) cons
 Lane FlowController::choose_lane(const Entry& call) const {
   const size_t plan_rows = get_plan_rows(call.options, Lane::kSmall);
   const bool is_small =
-      !call.options.is_background && call.options.target_count <= kMaxSmallLookupRows &&
+      !call.options.is_background &&
+      call.options.target_count * call.options.share_count <= kMaxSmallLookupRows &&
       std::ranges::all_of(call.parts, [&](const ReadPart& part) { return part.targets.size() <= plan_rows; });
   return is_small ? Lane::kSmall : Lane::kBulk;
 }

@@ -20,7 +20,8 @@ ReadOptions make_read_options(const ClientContext& context,
   ReadOptions options{
       .is_background = lookup.is_background,
       .uses_cache = context.options.cache_bytes != 0 && lookup.uses_cache && !lookup.is_background,
-      .allows_copies = !lookup.is_background};
+      .allows_copies = !lookup.is_background,
+      .share_count = lookup.share.count};
   options.tables.reserve(tables.size());
   for (const auto& table : tables) options.tables.push_back({table, get_record_bytes(table->row_bytes)});
   return options;
@@ -46,25 +47,32 @@ LookupCall::LookupCall(ClientContext& context, const GroupClients& groups,
   get_phase_timer().add_queue_time(options.timing.queue_time, options.timing.late_time);
 }
 
-Status LookupCall::locate_rows(size_t max_count) {
+Status LookupCall::locate_rows() {
   const auto table_index = static_cast<uint16_t>(next_table_index_);
   const TableContext& table = get_table(table_index);
   auto& [ids, rows, versions, row_bytes, repeats] = lookups_[table_index];
   const size_t first_index = next_id_index_;
-  const size_t end_index = std::min(ids.size(), first_index + max_count);
+  const size_t end_index = std::min(ids.size(), first_index + kIdsPerTurn);
   Status status = validate_buffer_sizes(row_bytes, ids.size(), rows.size(), versions.size());
   if (status.ok()) status = validate_ids(table.spec, ids.first(end_index), first_index);
   if (!status.ok()) return status;
-  if (table_index == 0 && first_index == 0) reserve_targets(std::min(id_count_, kMaxCallIds));
-  if (get_context().options.deduplicate && ids.size() > 1) repeats.add_ids(ids, first_index, end_index);
-  for (size_t index = first_index; index < end_index; ++index) {
-    if (repeats.is_repeat(index)) continue;
+  if (table_index == 0 && first_index == 0)
+    reserve_targets(std::min(id_count_, kMaxCallIds), options_.share.count);
+  const bool deduplicates = get_context().options.deduplicate && ids.size() > 1;
+  if (deduplicates && first_index == 0) repeats.start_indexing(ids.size());
+  std::array<uint32_t, kIdsPerTurn> indexes;
+  const size_t share_size =
+      select_share(ids, first_index, options_.share, std::span(indexes).first(end_index - first_index));
+  share_id_count_ += share_size;
+  for (const uint32_t index : std::span(indexes).first(share_size)) {
+    if (deduplicates && !repeats.add_id(ids, index)) continue;
     const auto id = static_cast<uint64_t>(ids[index]);
     const RowLocation row = table.placement.locate_row(id);
     const Position position = table.layout->get_plain_position(row.pattern, row.slot);
     add_target(row.group, {row.stripe, static_cast<uint16_t>(row.pattern), position, row.slot, table_index},
                index, id);
   }
+  if (end_index == ids.size()) repeats.finish_indexing();
   next_table_index_ += end_index == ids.size() ? 1 : 0;
   next_id_index_ = end_index == ids.size() ? 0 : end_index;
   return {};
@@ -73,11 +81,10 @@ Status LookupCall::locate_rows(size_t max_count) {
 void LookupCall::start() {
   const bool needs_one_turn = id_count_ <= kMaxIdsOfSingleTurn;
   do {
-    if (Status status = locate_rows(needs_one_turn ? id_count_ : kIdsPerTurn); !status.ok())
-      return finish(std::move(status));
+    if (Status status = locate_rows(); !status.ok()) return finish(std::move(status));
   } while (needs_one_turn && next_table_index_ < lookups_.size());
   if (next_table_index_ < lookups_.size()) return defer_start();
-  get_context().statistics.requested_rows += id_count_;
+  get_context().statistics.requested_rows += share_id_count_;
   submit_targets();
 }
 

@@ -36,8 +36,8 @@ class LookupCall final : public ReadCall {
   static MutableBytes get_output(const TableLookup& lookup, size_t index) {
     return lookup.rows.subspan(index * lookup.row_bytes, lookup.row_bytes);
   }
-  // Adds the targets of up to `max_count` further ids of the first table that has any left.
-  Status locate_rows(size_t max_count);
+  // Adds the targets of some further ids of the first table that has any left.
+  Status locate_rows();
   void start() override;
   void stop() override;
   void record_phases(const LookupPhases& phases) override {
@@ -50,6 +50,7 @@ class LookupCall final : public ReadCall {
   LookupOptions options_;
   absl::InlinedVector<TableLookup, 1> lookups_;
   size_t id_count_ = 0;
+  size_t share_id_count_ = 0;  // Of those that start() has processed.
   bool has_large_output_ = false;
   // The first id that start() has not processed.
   size_t next_table_index_ = 0;

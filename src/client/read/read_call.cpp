@@ -36,8 +36,8 @@ ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptio
   }
 }
 
-void ReadCall::reserve_targets(size_t target_count) {
-  const size_t mean_count = target_count / parts_.size();
+void ReadCall::reserve_targets(size_t target_count, size_t share_count) {
+  const size_t mean_count = target_count / share_count / parts_.size();
   for (ReadPart& part : parts_)
     part.targets.reserve(std::min(target_count, mean_count + mean_count / 8 + 16));
 }

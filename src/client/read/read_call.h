@@ -16,7 +16,8 @@ class ReadCall : public Call, protected ReadSink {
   }
   size_t get_max_reply_bytes() const { return options_.max_reply_bytes; }
   PhaseTimer& get_phase_timer() { return phase_timer_; }
-  void reserve_targets(size_t target_count);
+  // The call gets a random one of `share_count` shares of `target_count` targets.
+  void reserve_targets(size_t target_count, size_t share_count = 1);
   void add_target(GroupId group, const PlanItem& item, size_t index, uint64_t row = 0) {
     parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
     uint64_t& end_row = options_.tables[item.table_index].end_row;

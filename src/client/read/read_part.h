@@ -22,6 +22,7 @@ struct ReadTarget {
   uint64_t row = 0;           // Of a lookup.
   uint32_t index = 0;         // Into its table's ids or stripes.
   bool has_waited = false;    // For another lookup's read. It does not join a second one.
+  bool is_changed = false;    // The leader has found its cached row outdated.
   cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
 };
 
@@ -68,7 +69,8 @@ struct ReadOptions {
   PhaseTimer* phase_timer = nullptr;
   Duration start_time{};
   Duration deadline{};
-  size_t target_count = 0;  // In all groups.
+  size_t target_count = 0;   // In all groups.
+  uint32_t share_count = 1;  // Of the lookup of which the call reads one LookupShare.
 };
 
 // Decodes and receives the targets of one call. No method calls back into the reader.

@@ -12,6 +12,7 @@
 
 #include "batchstore/client.h"
 #include "client/api/callback_thread.h"
+#include "client/api/handle_states.h"
 
 namespace batchstore {
 namespace {
@@ -83,6 +84,142 @@ TEST_F(ClientApi, OneCallServesSeveralTables) {
   client_.get_many_async(lookups).cancel();
   ASSERT_THAT(client_.get_many(lookups), is_ok());
   EXPECT_EQ(rows, (std::vector<Rows>{{2, 4}, {-1, -2}}));
+}
+
+// Runs a dispatcher's event loop on the test's thread, and chooses the splits itself.
+class SplitLookups : public ClientApi {
+ protected:
+  static constexpr int64_t kRowCount = 3000;
+  static constexpr client::LookupSplit kSplit{.thread_count = 3, .share_count = 3, .awaits_threads = true};
+
+  struct Lookup {
+    Ids ids;
+    Rows rows = Rows(ids.size(), -1);
+    std::vector<uint64_t> versions = std::vector<uint64_t>(ids.size());
+    std::optional<Status> result;
+  };
+
+  // Each row holds its id. Each id occurs twice in ids_.
+  void SetUp() override {
+    std::iota(ids_.begin(), ids_.end(), 0);
+    const Table table =
+        *client_.create_table(get_test_name(), {kRowCount + 1, 1, DataType::kFloat32, UnwrittenRows::kError});
+    ASSERT_THAT(table.put(ids_, get_bytes(Rows(ids_.begin(), ids_.end()))), is_ok());
+    for (int64_t id = kRowCount; id-- != 0;) ids_.push_back(id);
+    spec_ = table.get_state().binding->get_spec();
+    engine_->core->submit_command(ListTables{}, get_deadline(),
+                                  [this](const auto&) { engine_->loop->stop(); });
+    engine_->loop->run();
+  }
+  void TearDown() override { dispatcher_.stop(); }
+
+  Duration get_deadline() const { return engine_->loop->get_time() + 60s; }
+  CallId start_lookup(Lookup& lookup, bool uses_cache = false) {
+    const TableRows rows{spec_.get(), lookup.ids, get_bytes(lookup.rows), lookup.versions};
+    return dispatcher_.get_rows({&rows, 1}, {.uses_cache = uses_cache}, kSplit, get_deadline(),
+                                [this, &lookup](Status status) {
+                                  EXPECT_FALSE(std::exchange(lookup.result, std::move(status)));
+                                  engine_->loop->stop();
+                                });
+  }
+  Status wait_for_lookup(const Lookup& lookup) {
+    while (!lookup.result) engine_->loop->run();
+    return *lookup.result;
+  }
+  // Repeats a lookup until all its shares run on lookup threads, which a timeout of 0 reports.
+  void connect_threads() {
+    for (std::string message; message.find("3 threads") == std::string::npos;) {
+      Lookup lookup{ids_};
+      const TableRows rows{spec_.get(), lookup.ids, get_bytes(lookup.rows)};
+      dispatcher_.get_rows({&rows, 1}, {.uses_cache = false}, kSplit, engine_->loop->get_time(),
+                           [&](Status status) {
+                             lookup.result = std::move(status);
+                             engine_->loop->stop();
+                           });
+      message = wait_for_lookup(lookup).message;
+    }
+  }
+
+  Ids ids_ = Ids(kRowCount);
+  std::shared_ptr<const TableSpec> spec_;
+  std::unique_ptr<client::ClientEngine> engine_ = std::move(
+      *client::ClientEngine::create(client_.get_state().access, {.cache_bytes = 4 << 20, .cache_name = ""}));
+  client::LookupDispatcher dispatcher_{*engine_};
+};
+
+TEST_F(SplitLookups, ThreadsFillTheOutputAndShareTheCache) {
+  connect_threads();
+  const ClientStatistics initial = dispatcher_.get_statistics();
+  const uint64_t initial_core_rows = engine_->core->get_statistics().requested_rows;
+  for (int round = 0; round < 3; ++round) {
+    Lookup lookup{ids_};
+    start_lookup(lookup, /*uses_cache=*/true);
+    ASSERT_THAT(wait_for_lookup(lookup), is_ok());
+    EXPECT_EQ(lookup.rows, Rows(ids_.begin(), ids_.end()));
+    EXPECT_THAT(lookup.versions, ::testing::Each(::testing::Gt(0)));
+  }
+  const ClientStatistics statistics = dispatcher_.get_statistics();
+  EXPECT_EQ(statistics.requested_rows - initial.requested_rows, 3 * ids_.size());
+  EXPECT_EQ(engine_->core->get_statistics().requested_rows, initial_core_rows);
+  // A repeated id counts once, so it was in one share.
+  EXPECT_THAT(statistics.cache_hits,
+              ::testing::AllOf(::testing::Gt(kRowCount), ::testing::Le(2 * kRowCount)));
+}
+
+TEST_F(SplitLookups, ErrorOfOneShareFailsTheLookup) {
+  connect_threads();
+  ids_.push_back(kRowCount);
+  Lookup lookup{ids_};
+  start_lookup(lookup);
+  EXPECT_THAT(wait_for_lookup(lookup), is_error(ErrorCode::kUnwrittenRow, "row 3000"));
+  EXPECT_TRUE(std::equal(ids_.begin(), ids_.end() - 1, lookup.rows.begin()));
+  ids_.back() = -1;
+  Lookup invalid_lookup{ids_};
+  start_lookup(invalid_lookup);
+  EXPECT_THAT(wait_for_lookup(invalid_lookup), is_error(ErrorCode::kInvalidArgument, "index 6000"));
+}
+
+// The sanitizers detect a thread that uses a buffer after the callback.
+TEST_F(SplitLookups, CancellationAndStopEndEachLookupOnce) {
+  for (int round = 0; round < 40; ++round) {
+    if (round == 3) connect_threads();  // The first rounds cancel lookups that wait for their threads.
+    Lookup lookup{ids_};
+    const CallId call = start_lookup(lookup);
+    std::this_thread::sleep_for(round * 50us);
+    round == 39 ? dispatcher_.stop() : dispatcher_.cancel_call(call);
+    ASSERT_TRUE(round != 39 || lookup.result);
+    if (const Status status = wait_for_lookup(lookup); status.code != ErrorCode::kCancelled) {
+      EXPECT_THAT(status, is_ok());
+      EXPECT_EQ(lookup.rows, Rows(ids_.begin(), ids_.end()));
+    }
+  }
+}
+
+TEST(MergeStatus, UnwrittenRowHidesNoIncompleteOutput) {
+  Status total{ErrorCode::kUnwrittenRow, ""};
+  client::merge_status(total, {});
+  EXPECT_EQ(total.code, ErrorCode::kUnwrittenRow);
+  client::merge_status(total, {ErrorCode::kTimeout, ""});
+  client::merge_status(total, {ErrorCode::kUnwrittenRow, ""});
+  EXPECT_EQ(total.code, ErrorCode::kTimeout);
+}
+
+TEST_F(ClientApi, HugeLookupIsCancelledAndOutlivesNoClient) {
+  const Table observed_table = create_table(200'000);
+  ASSERT_THAT(observed_table.put(Ids{199'999}, get_bytes(Rows{7})), is_ok());
+  Ids ids(200'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  Rows rows(ids.size(), -1);
+  std::optional<Operation> operation;
+  {
+    const Client client = *Client::connect(get_cluster_file());
+    const Table table = *client.open_table(get_test_name());
+    table.get_async(ids, get_bytes(rows)).cancel();
+    ASSERT_THAT(table.get(ids, get_bytes(rows)), is_ok());
+    EXPECT_EQ(std::accumulate(rows.begin(), rows.end(), 0.0), 7);
+    operation = table.get_async(ids, get_bytes(rows));
+  }
+  EXPECT_TRUE(operation->wait_for(0s));
 }
 
 TEST_F(ClientApi, ThreadsReadTheirQueuedWritesAndDestructionFlushes) {

@@ -1,0 +1,65 @@
+// Runs a client's lookups: the small ones on its own core, and shares of the large ones on lookup threads.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/api/lookup_thread.h"
+#include "client/api/split_policy.h"
+
+namespace batchstore::client {
+
+// Keeps the first error, except that an unknown outcome replaces any other, and any error replaces
+// kUnwrittenRow, which promises a complete output.
+void merge_status(Status& total, Status status);
+
+// All methods and callbacks run on the thread of `engine`. A lookup thread never waits for that one, and a
+// lookup for which no thread can be had runs on the engine's core.
+class LookupDispatcher {
+ public:
+  explicit LookupDispatcher(ClientEngine& engine);
+  ~LookupDispatcher();
+
+  // Like ClientCore::get_rows, except that the TableSpecs must stay valid until `on_complete` runs.
+  CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
+                  StatusCallback on_complete);
+  // The same with a given `split`.
+  CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, const LookupSplit& split,
+                  Duration deadline, StatusCallback on_complete);
+  // Also takes the ids of the core's calls. The callback of a lookup may run after it has returned.
+  void cancel_call(CallId call);
+  // Cancels the lookups on the threads, joins those, and runs the callbacks.
+  void stop();
+
+  // Returns the totals of the core and the threads.
+  ClientStatistics get_statistics() const;
+
+ private:
+  struct Share;
+  struct SplitLookup;
+  using LookupPointer = std::shared_ptr<SplitLookup>;
+
+  struct ThreadSlot {
+    bool is_connected() const { return thread && thread->is_connected(); }
+
+    std::unique_ptr<LookupThread> thread;  // Null until it is needed, or if it cannot start.
+    size_t pending_id_count = 0;
+  };
+
+  Duration sum_cpu_times() const;
+  // Returns the indexes of the first `thread_count` slots, by rising load.
+  std::vector<size_t> rank_slots(size_t thread_count);
+  // Makes the threads that `split` prefers connect, and returns whether they all have.
+  bool require_threads(const LookupSplit& split);
+  void start_waiting_lookups();
+  void start_shares(const LookupPointer& lookup);
+  void post_share(const LookupPointer& lookup, uint32_t share_index);
+  void finish_lookup(CallId call);
+
+  ClientEngine& engine_;
+  SplitPolicy policy_;
+  std::vector<ThreadSlot> slots_;
+  absl::btree_map<CallId, LookupPointer> lookups_;  // Those that are not calls of the core alone.
+  CallId next_id_ = CallId{1} << 63U;               // Above those of the core.
+};
+
+}  // namespace batchstore::client
