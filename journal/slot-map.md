@@ -113,7 +113,15 @@ Four snapshots took 239 MB before the slot map, in a run of another day. Each bu
 Two runs of random puts, into 20 and 12 million rows, ended with a put that exceeded its timeout of 60 s. Their disk was shared and busy, and less than 1/8 of it was free, so the folds were written in place.
 Checkpoints took 40 to 60 s. The first guess was the map's 345 MB, but the second run's checkpoints had only 10 MB. The likely cause is the sync of the scattered blocks; no earlier release was run for comparison.
 
-## Open: reads that cost no token
+## Tokens for the neighboring blocks
 
-A batch that fills the free slots of a partly live chunk first reads the blocks around them, unless the page cache has them, and spends no token on that. The budget's rule is that every symbol
-that a fold reads costs one. So "a put takes no token" holds for the symbols that it changes, but overstates the gain on a table that exceeds the page cache. These reads have not been counted.
+A batch that fills the free slots of a partly live chunk first reads the blocks around them, unless the page cache has them. Those reads cost no token, so "a put takes no token" overstated the gain on a table
+that exceeds the page cache. The options were compared by reasoning only.
+
+| Option | Verdict |
+|---|---|
+| Avoid the reads by writing only whole blocks | The kernel reads a partly overwritten block too, so each run of free slots would lose a slot at both ends. |
+| Spend a token per partial block before the write | Keeps the burst bound. But it also charges for cached blocks, which nothing reads, and would limit puts into a table that fits into memory. |
+| **Count the blocks that the page cache lacks, and spend their tokens before the next fold** | Keeps the rate. The reads precede their tokens by at most the batches in flight, and one thread makes them. |
+
+**Still uncounted:** a logged write in place that follows no read of its symbol, which is a replica's fold outside a batch, or a repair. The kernel may read one or two blocks for it.

@@ -41,6 +41,37 @@ absl::StatusOr<bool> copy_sparse_file(const StoreDirectory& directory, File& sou
   return true;
 }
 
+// Returns the offset of one neighboring byte in each block that the sorted `extents` overwrite only in part.
+absl::InlinedVector<uint64_t, 2> list_partial_blocks(std::span<const SymbolFiles::Extent> extents) {
+  absl::InlinedVector<uint64_t, 2> offsets;
+  const auto add_offset = [&](uint64_t offset) {
+    if (offsets.empty() || offsets.back() / kBlockBytes != offset / kBlockBytes) offsets.push_back(offset);
+  };
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const uint64_t start = extents[index].location.offset;
+    const uint64_t end = start + extents[index].data.size();
+    const bool continues_run =
+        index > 0 && extents[index - 1].location.offset + extents[index - 1].data.size() == start;
+    const bool ends_run = index + 1 == extents.size() || extents[index + 1].location.offset != end;
+    if (!continues_run && start % kBlockBytes != 0) add_offset(start - 1);
+    if (ends_run && end % kBlockBytes != 0) add_offset(end);
+  }
+  return offsets;
+}
+
+// Returns how many blocks must be read from the device before `extents` can be written. The bytes below
+// `cached_end` are in the page cache. If `has_missed_gaps`, a try_read has started to load some of the
+// blocks, so all of them count.
+uint64_t count_neighbor_reads(File& file, std::span<const SymbolFiles::Extent> extents, uint64_t cached_end,
+                              bool has_missed_gaps) {
+  if (file.is_memory_backed()) return 0;
+  return std::ranges::count_if(list_partial_blocks(extents), [&](uint64_t offset) {
+    std::byte ignored{};
+    if (!has_missed_gaps && (offset < cached_end || file.try_read(offset, {&ignored, 1}))) return false;
+    return offset < file.get_size().value_or(UINT64_MAX);
+  });
+}
+
 }  // namespace
 
 bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
@@ -152,8 +183,13 @@ absl::Status SymbolFiles::write_extents(std::vector<Extent> extents, WriteKind k
     if (merged.size() < size) merged.resize(size);
     const MutableBytes range = MutableBytes(merged).first(size);
     const MutableBytes gaps = range.first(last_gap_end);
-    if (group.size() > 1 && (gaps.empty() || try_read(start, gaps) ||
-                             (kind != WriteKind::kLogged && read(start, gaps, PageCache::kUse).ok()))) {
+    const bool has_gap_bytes = gaps.empty() || try_read(start, gaps);
+    if (kind != WriteKind::kLogged) {
+      neighbor_read_count_ +=
+          count_neighbor_reads(*file, group, gaps.empty() ? 0 : start.offset + gaps.size(), !has_gap_bytes);
+    }
+    if (group.size() > 1 &&
+        (has_gap_bytes || (kind != WriteKind::kLogged && read(start, gaps, PageCache::kUse).ok()))) {
       for (const Extent& extent : group)
         std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
       BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, {start, range}, kind));

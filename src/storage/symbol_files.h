@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "storage/deferred_writes.h"
@@ -37,6 +38,8 @@ class SymbolFiles {
   // Thread-safe and blocking. Empties the files whose names start with `name_prefix`, and returns their
   // names.
   absl::StatusOr<std::vector<std::string>> truncate_files(const std::string& name_prefix) const;
+  // Thread-safe. Implements SymbolStore::take_neighbor_read_count.
+  uint64_t take_neighbor_read_count() { return neighbor_read_count_.exchange(0); }
 
   // These block, and only one of them may run at a time.
   absl::Status write_logged_batch(const LoggedBatch& batch);
@@ -77,6 +80,7 @@ class SymbolFiles {
   const StoreDirectory directory_;
   const size_t max_open_files_;
   DeferredWrites deferred_writes_;
+  std::atomic<uint64_t> neighbor_read_count_ = 0;
 
   std::mutex mutex_;
   absl::btree_map<InstanceKey, std::shared_ptr<File>> open_files_;  // Guarded by mutex_.

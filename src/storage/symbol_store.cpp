@@ -155,6 +155,8 @@ class FileSymbolStore final : public SymbolStore {
     staged_.write_staged_symbols(std::move(on_symbol));
   }
 
+  uint64_t take_neighbor_read_count() override { return symbol_files_->take_neighbor_read_count(); }
+
   void lose_symbol(TableId table, StripeId stripe) override {
     staged_.record_write(table, stripe);
     writer_.commit_entry(LoseSymbolEntry{resolve_written_stripe(table, stripe), stripe});

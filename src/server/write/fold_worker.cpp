@@ -59,7 +59,8 @@ void FoldWorker::start_folds() {
   if (due_stripes_.empty()) collect_due_stripes();
   // Folds start in groups, whose cache misses overlap.
   for (size_t started_count = 0; !due_stripes_.empty();) {
-    if (active_count_ > kMaxActiveRewrites / 2 || replica_.is_write_buffer_full()) return;
+    if (active_count_ > kMaxActiveRewrites / 2 || owed_token_count_ != 0 || replica_.is_write_buffer_full())
+      return;
     if (started_count >= kMaxStagedCount) return resume_timer_->set_deadline(context_.get_time());
     const size_t count = std::min(due_stripes_.size(), kMaxActiveRewrites - active_count_);
     start_fold_group(std::span(due_stripes_).last(count));
@@ -210,12 +211,24 @@ void FoldWorker::write_staged_symbols() {
   replica_.get_store().write_staged_symbols([this, epoch = staged_epoch_,
                                              stripes = std::exchange(staged_stripes_, {}),
                                              index = size_t{0}](const StagedSymbol& staged) mutable {
+    if (index == 0) pay_for_neighbor_reads(stripes.front());
     if (index % kMaxActiveRewrites == 0)
       prefetch_stripes(
           std::span(stripes).subspan(index, std::min(kMaxActiveRewrites, stripes.size() - index)), 0);
     ++index;
     install_staged_symbol(staged, epoch);
   });
+}
+
+// Only the write finds out which blocks the page cache lacks, so these tokens follow their reads.
+void FoldWorker::pay_for_neighbor_reads(StripeKey stripe) {
+  for (uint64_t count = replica_.get_store().take_neighbor_read_count(); count > 0; --count) {
+    BATCHSTORE_PROBE("server.neighbor_read_paid");
+    ++owed_token_count_;
+    gate_.request_maintenance(stripe, false, [this] {
+      if (--owed_token_count_ == 0) start_folds();
+    });
+  }
 }
 
 // A view may have rolled back the symbol's versions. Otherwise it still consists of the stored symbol and
@@ -251,7 +264,7 @@ bool FoldWorker::is_urgent() const {
 
 size_t FoldWorker::count_overdue_folds() const {
   const DeltaLedger& ledger = context_.state.get_ledger();
-  const size_t due_count = active_count_ + due_stripes_.size();
+  const size_t due_count = active_count_ + owed_token_count_ + due_stripes_.size();
   if (is_urgent()) return due_count + ledger.count_folds(get_fold_horizon(true));
   // Waiting merges more deltas per fold and leaves peaks to readers. After that, reserved rounds raise this
   // server's backlog, so that hot reads move to others. They take at most a third of its tokens, and the

@@ -120,6 +120,35 @@ TEST_F(StagedWriteTest, ARewrittenSymbolTakesOneDeviceRead) {
   EXPECT_EQ(disk.get_device_read_count() - read_count, kImportedShape.stripe_count);
 }
 
+TEST_F(StagedWriteTest, CountsThePartlyOverwrittenBlocksThatThePageCacheLacks) {
+  const auto count_reads = [&](double miss_probability, StripeId first_stripe) {
+    disk.get_behavior().cache_miss_probability = miss_probability;
+    for (StripeId stripe = first_stripe; stripe < first_stripe + 100; ++stripe)
+      EXPECT_TRUE(stage_symbol(kCreatedShape, stripe, stripe + 1));
+    write_batch();
+    return store->take_neighbor_read_count();
+  };
+  EXPECT_EQ(count_reads(1, 0), 0);    // The file was empty.
+  EXPECT_EQ(count_reads(1, 100), 1);  // The first slot shares a block with the previous batch's last.
+  EXPECT_EQ(count_reads(0, 200), 0);
+}
+
+TEST_F(StagedWriteTest, CountsTheBlocksBetweenReusedSlots) {
+  const auto rewrite_most_stripes = [&](uint64_t first_tag) {
+    for (StripeId stripe = 0; stripe < kImportedShape.stripe_count; ++stripe)
+      ASSERT_TRUE(stripe % 8 == 0 || stage_symbol(kImportedShape, stripe, first_tag + stripe));
+    write_batch();
+  };
+  import_table();
+  rewrite_most_stripes(5000);
+  reopen_after_power_loss();
+  disk.get_behavior().cache_miss_probability = 1;
+  rewrite_most_stripes(10000);
+  const uint64_t live_slot_count = kImportedShape.stripe_count / 8;  // Each is in one or two blocks.
+  EXPECT_THAT(store->take_neighbor_read_count(),
+              testing::AllOf(testing::Ge(live_slot_count), testing::Le(2 * live_slot_count)));
+}
+
 TEST_F(StagedWriteTest, RewritesReuseTheVacatedSlotsAcrossRestarts) {
   import_table();
   const uint64_t imported_bytes = disk.get_file_bytes("symbols-");
