@@ -68,6 +68,8 @@ struct Arguments {
   bool counts_cpu_time = false;
   double takeover_round = 0;
   PauseOptions pauses;
+  double packet_rate = 0;
+  uint32_t servers_per_machine = 4;
   double fault_round = 0;
 };
 
@@ -94,13 +96,15 @@ void print_trial(double load_fraction, const TrialReport& trial) {
              "sustained={} tokens={:.1f} maintenance={:.1f} "
              "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f} "
              "leader_messages={:.2f} term_probes={:.2f} leader_cpu={:.2f} max_leader_cpu={:.2f} "
-             "gateway_cpu={:.2f} max_gateway_cpu={:.2f}\n",
+             "gateway_cpu={:.2f} max_gateway_cpu={:.2f} machine_packets={:.2f} "
+             "writes={:.2f} write_p50={:.0f} write_p99={:.0f}\n",
              load_fraction, trial.has_passed ? "passed" : "failed", trial.row_rate, trial.p50_latency,
              trial.p99_latency, trial.max_latency, trial.late_rounds, trial.is_sustained, trial.token_rate,
              trial.maintenance_rate, trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate,
              trial.lent_round_rate, trial.busy_rate, trial.plan_rate, trial.leader_message_rate,
              trial.term_probe_rate, trial.leader_utilization, trial.max_leader_utilization,
-             trial.gateway_utilization, trial.max_gateway_utilization);
+             trial.gateway_utilization, trial.max_gateway_utilization, trial.machine_utilization,
+             trial.write_rate, trial.write_p50_latency, trial.write_p99_latency);
 }
 
 void print_evictions(SimulatedCluster& cluster) {
@@ -124,6 +128,8 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
   const auto server_count = static_cast<double>(cluster.servers.size());
   const double down_count = std::round(kWorkloads.at(arguments.workload).down_fraction * server_count);
   if (arguments.counts_cpu_time) bench.add_processors();
+  if (arguments.packet_rate != 0)
+    bench.limit_packet_rate(arguments.packet_rate, arguments.servers_per_machine);
   bench.kill_servers(static_cast<size_t>(down_count));
   if (cluster.monitor.get_violation()) return {};
   bench.start_pauses(arguments.pauses);
@@ -189,6 +195,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
         app.add_option("--read-budget", arguments.cluster.read_budget, "Symbols per second and server"),
         app.add_option("--workers", arguments.bench.worker_count, "Client count"),
         app.add_option("--workers-per-host", arguments.bench.workers_per_host, "Clients that share a cache"),
+        app.add_option("--packet-rate", arguments.packet_rate,
+                       "Packets that a server's machine can send and receive per second"),
+        app.add_option("--servers-per-machine", arguments.servers_per_machine, "They share --packet-rate"),
         app.add_option("--rows", arguments.bench.row_count, "Rows in the table"),
         app.add_option("--rounds", arguments.round_count, "Length of a trial, of which a third is warm-up"),
         app.add_option("--round-trip-ms", arguments.round_trip_ms, "Mean network round trip"),

@@ -7,6 +7,7 @@
 
 #include "bench/row_content.h"
 #include "bench/server_samples.h"
+#include "placement/rotation.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -60,6 +61,17 @@ void SimulatedBench::add_processors() {
     links.get_host(node.get_name()).processor = std::make_shared<Processor>(kLeaderCosts);
   for (const Node& node : cluster_.gateways)
     links.get_host(node.get_name()).processor = std::make_shared<Processor>(kGatewayCosts);
+}
+
+void SimulatedBench::limit_packet_rate(double packets_per_second, uint32_t servers_per_machine) {
+  std::vector<std::shared_ptr<Processor>> machines(
+      divide_rounding_up(cluster_.servers.size(), size_t{servers_per_machine}));
+  for (auto& machine : machines) {
+    machine = std::make_shared<Processor>(
+        Processor::Costs{.packet = convert_to_duration(0.5 / packets_per_second)});
+  }
+  for (size_t index = 0; const Node& server : cluster_.servers)
+    cluster_.world.links.get_host(server.get_name()).processor = machines[index++ % machines.size()];
 }
 
 void SimulatedBench::start_pauses(const PauseOptions& options) {
@@ -155,12 +167,15 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
   if (leader != nullptr) leader->resume();
   if (load.finds_goodput) events_.run_for(4 * cluster_.config.timing.delta_retention);
 
-  const auto get_quantile = [&](double quantile) {
-    return convert_to_rounds(convert_to_duration(trial_.latency.get_quantile_ms(quantile) / 1000));
+  const auto get_quantile = [&](const SharedHistogram& latency, double quantile) {
+    return convert_to_rounds(convert_to_duration(latency.get_quantile_ms(quantile) / 1000));
   };
   report.row_rate = static_cast<double>(trial_.verified_rows) / convert_to_rounds(duration);
-  report.p50_latency = get_quantile(0.5);
-  report.p99_latency = get_quantile(0.99);
+  report.p50_latency = get_quantile(trial_.latency, 0.5);
+  report.p99_latency = get_quantile(trial_.latency, 0.99);
+  report.write_rate = static_cast<double>(trial_.written_rows) / convert_to_rounds(duration);
+  report.write_p50_latency = get_quantile(trial_.write_latency, 0.5);
+  report.write_p99_latency = get_quantile(trial_.write_latency, 0.99);
   report.max_latency = convert_to_rounds(trial_.max_latency);
   report.late_rounds = static_cast<double>(trial_.batches_above_bound) * load.batch_size *
                        cluster_.config.read_budget / load.rate;
@@ -207,7 +222,8 @@ void SimulatedBench::start_call(ClientNode& client, RequestKind kind, std::vecto
                                                         : verifier_.check_read(record, call->rows);
     if (verdict.wrong_rows + verdict.stale_rows != 0)
       cluster_.monitor.report_violation("a row is wrong or stale");
-    if (kind != RequestKind::kWrite) record_lookup(kind, start_time, call->ids.size());
+    kind == RequestKind::kWrite ? record_write(start_time)
+                                : record_lookup(kind, start_time, call->ids.size());
   };
   const Duration deadline = client.get_process()->get_runtime().get_time() + kTimeout;
   if (kind == RequestKind::kWrite) {
@@ -230,6 +246,12 @@ void SimulatedBench::record_lookup(RequestKind kind, Duration start_time, size_t
   if (kind == RequestKind::kBurst) trial_.burst_latencies[start_time] = now - start_time;
 }
 
+void SimulatedBench::record_write(Duration start_time) {
+  const Duration now = events_.get_time();
+  if (now >= trial_.measurement_time && now < trial_.end_time) ++trial_.written_rows;
+  if (start_time >= trial_.measurement_time) trial_.write_latency.add_sample(now - start_time);
+}
+
 void SimulatedBench::add_counters(double factor, TrialReport& report) const {
   const auto add_count = [&](double& rate, uint64_t count) { rate += factor * static_cast<double>(count); };
   for (const ServerNode& server : cluster_.servers) {
@@ -241,6 +263,8 @@ void SimulatedBench::add_counters(double factor, TrialReport& report) const {
     if (const auto& processor = cluster_.world.links.get_host(node.get_name()).processor)
       utilization += factor * convert_to_rounds(processor->get_busy_time()) / static_cast<double>(node_count);
   };
+  for (const Node& server : cluster_.servers)
+    add_busy_time(report.machine_utilization, server, cluster_.servers.size());
   for (const Node& gateway : cluster_.gateways)
     add_busy_time(report.gateway_utilization, gateway, cluster_.gateways.size());
   for (const CoordinatorNode& coordinator : cluster_.coordinators) {

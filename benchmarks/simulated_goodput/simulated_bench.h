@@ -35,6 +35,10 @@ struct TrialReport {
   double max_latency = 0;
   double late_rounds = 0;    // The lookups above the latency bound, divided by the lookups per round.
   double burst_latency = 0;  // Of a burst's slowest lookup: the median over the bursts.
+  double write_rate = 0;
+  double write_p50_latency = 0;
+  double write_p99_latency = 0;
+  double machine_utilization = 0;  // The mean share of the packet rate, after limit_packet_rate.
   double token_rate = 0;
   double maintenance_rate = 0;
   double coded_read_rate = 0;
@@ -62,6 +66,8 @@ class SimulatedBench {
 
   // Makes coordinators and gateways pay for their packets and their work.
   void add_processors();
+  // Puts the servers on machines that can each send and receive `packets_per_second`.
+  void limit_packet_rate(double packets_per_second, uint32_t servers_per_machine);
   void start_pauses(const PauseOptions& options);
   void kill_servers(size_t count);
   TrialReport run_trial(const LoadOptions& load, const TrialOptions& options);
@@ -72,6 +78,8 @@ class SimulatedBench {
     Duration measurement_time{};
     Duration end_time{};
     SharedHistogram latency;
+    SharedHistogram write_latency;
+    uint64_t written_rows = 0;
     std::map<Duration, Duration> burst_latencies;  // By start time.
     uint64_t verified_rows = 0;
     int late_rounds = 0;
@@ -85,6 +93,7 @@ class SimulatedBench {
   void schedule_request(RequestSource source, ClientNode& client, RequestKind kind);
   void start_call(ClientNode& client, RequestKind kind, std::vector<int64_t> ids);
   void record_lookup(RequestKind kind, Duration start_time, size_t row_count);
+  void record_write(Duration start_time);
   // Adds the nodes' counters, multiplied by `factor`, to the rates of `report`.
   void add_counters(double factor, TrialReport& report) const;
   std::vector<Duration> list_busy_times(std::span<const NodeConfig> nodes) const;
