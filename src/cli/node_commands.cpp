@@ -145,6 +145,7 @@ absl::Status serve_store(const NodeOptions& options) {
   std::optional<absl::Status> result;
   ServerEnvironment environment{process.config, process.layout,   process.node.index,
                                 *process.loop,  *process.network, *files};
+  environment.core_count = count_usable_cores();
   environment.on_stopped = [&](const absl::Status& status) {
     if (!result) result = status;
     process.loop->stop();

@@ -29,6 +29,15 @@ struct ServerEnvironment {
   // The server has stopped, after begin_shutdown (OK) or a disk failure. Destroy it, but not in this call.
   // Aborted means that its store is old: move that aside, and start the server again.
   std::function<void(const absl::Status&)> on_stopped;
+  uint32_t core_count = 1;  // That the process may use.
+
+  // Returns the number of servers on the host of this one, itself included.
+  uint64_t count_host_servers() const {
+    const auto get_host = [](const NodeConfig& node) {
+      return std::string_view(node.address).substr(0, node.address.rfind(':'));
+    };
+    return std::ranges::count(config.servers, get_host(config.servers[id]), get_host);
+  }
 };
 
 }  // namespace batchstore

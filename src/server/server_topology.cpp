@@ -11,9 +11,9 @@ ServerTopology::ServerTopology(const ServerEnvironment& environment)
                environment.layout, nullptr) {}
 
 ServerEnvironment ServerTopology::rebind_environment(ServerEnvironment environment) const {
-  auto& [config, layout, id, runtime, network, files, on_token, on_stopped] = environment;
-  return {tracker_.get_config(), layout, id, runtime, network, files, std::move(on_token),
-          std::move(on_stopped)};
+  auto& [config, layout, id, runtime, network, files, on_token, on_stopped, core_count] = environment;
+  return {tracker_.get_config(), layout,    id, runtime, network, files, std::move(on_token),
+          std::move(on_stopped), core_count};
 }
 
 bool ServerTopology::handle_topology(ConnectionId connection, const Topology& topology) {

@@ -22,15 +22,6 @@ uint64_t choose_slot_map_bytes(const ServerEnvironment& environment) {
   return environment.layout->get_parameters().is_replicated ? kReplicatedSlotMapBytes : kCodedSlotMapBytes;
 }
 
-// Counts the other servers on the host of this one.
-uint64_t count_neighbors(const ServerEnvironment& environment) {
-  const auto get_host = [](const NodeConfig& node) {
-    return std::string_view(node.address).substr(0, node.address.rfind(':'));
-  };
-  const std::vector<NodeConfig>& servers = environment.config.servers;
-  return std::ranges::count(servers, get_host(servers[environment.id]), get_host) - 1;
-}
-
 }  // namespace
 
 Replica::Replica(const ServerEnvironment& environment,
@@ -38,7 +29,7 @@ Replica::Replica(const ServerEnvironment& environment,
     : environment_(environment),
       on_failure_(std::move(on_failure)),
       progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })),
-      neighbor_count_(count_neighbors(environment)) {}
+      neighbor_count_(environment.count_host_servers() - 1) {}
 
 absl::Status Replica::open() {
   const Limits& limits = environment_.config.limits;

@@ -110,7 +110,7 @@ class Replicator {
   absl::flat_hash_set<TableId> paused_tables_;
   PositionSet
       failed_holders_;  // Not readable, and awaited for the eviction timeout. As of the last LogUpdate.
-  WritePacer pacer_;
+  WritePacer pacer_{context_.environment.count_host_servers(), context_.environment.core_count};
   CommitRequest unsent_request_;
   std::vector<HolderStamp> holder_stamps_;  // By position, from the last reply.
   PositionSet unsent_stamps_;

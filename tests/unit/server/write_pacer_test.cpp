@@ -19,7 +19,7 @@ class WritePacerTest : public testing::Test {
     return pacer_.get_start_time();
   }
 
-  WritePacer pacer_;
+  WritePacer pacer_{/*server_count=*/225, /*core_count=*/4};
 };
 
 TEST_F(WritePacerTest, IgnoresASlowDiskAndABusyLeader) {
@@ -33,6 +33,14 @@ TEST_F(WritePacerTest, FollowsAnOverloadUpToItsLimitAndRecovers) {
   EXPECT_EQ(record_commits(4, 50ms, 8ms), 64 * 3ms);
   EXPECT_EQ(record_commits(4, 1s, 1s), 500ms);
   EXPECT_LT(record_commits(25, 0ms, 0ms), 1ms);
+}
+
+TEST_F(WritePacerTest, LeavesWritesAShareOfTheHostsCores) {
+  for (const auto& [server_count, interval] : {std::pair(1, 12800us), {8, 12800us}, {80, 128000us}}) {
+    pacer_ = WritePacer(server_count, /*core_count=*/8);
+    record_commits(1, 0ms, 0ms);
+    EXPECT_EQ(record_commits(8, 1s, 1s), interval);
+  }
 }
 
 TEST_F(WritePacerTest, ForgetsAnOverloadWhileIdle) {
