@@ -10,9 +10,6 @@
 namespace batchstore {
 namespace {
 
-constexpr Duration kMinSlowMargin = std::chrono::milliseconds(5);
-constexpr int kSlowMarginRounds = 25;  // Half the latency bound.
-
 // Returns the delay that `longer_count` of `delays` exceed or equal, or 0 if there are no more than that.
 Duration select_delay(std::vector<Duration> delays, size_t longer_count) {
   if (longer_count >= delays.size()) return {};
@@ -28,12 +25,6 @@ void FailureDetector::record_reply(Position position, Duration round_trip, Durat
   record.peak_delay.record_delay(round_trip);
   if (stall < record.stall) record.peak_delay.record_delay(record.stall);
   record.stall = stall;
-  record.round_trip += (round_trip - record.round_trip) / (round_trip > record.round_trip ? 16 : 64);
-}
-
-size_t FailureDetector::get_max_failed_count() const {
-  const LayoutParameters& parameters = classes_.get_parameters();
-  return std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
 }
 
 void FailureDetector::update_timeout_margin(std::span<const MemberDelay> delays) {
@@ -46,8 +37,9 @@ void FailureDetector::update_timeout_margin(std::span<const MemberDelay> delays)
     samples.push_back(std::max(peaks.back(), record.stall));
   }
   // A stall that has not ended counts as load only if most members have one.
-  const Duration healthy_delay = std::max(select_delay(std::move(peaks), get_max_failed_count()),
-                                          select_delay(samples, delays.size() / 2));
+  const Duration healthy_delay =
+      std::max(select_delay(std::move(peaks), get_max_failed_count(classes_.get_parameters())),
+               select_delay(samples, delays.size() / 2));
   timeout_margin_ = compute_timeout_margin(healthy_delay, timing.lag_timeout, timing.eviction_timeout);
 }
 
@@ -84,7 +76,8 @@ void FailureDetector::update_min_failure_delay(std::span<const MemberDelay> dela
       samples.push_back(std::max(peak.get_peak(), std::min(outstanding_delay, max_outstanding_delay)));
     peak.decay_peak();
   }
-  min_failure_delay_ = kFailureDelayFactor * select_delay(samples, get_max_failed_count());
+  min_failure_delay_ =
+      kFailureDelayFactor * select_delay(samples, get_max_failed_count(classes_.get_parameters()));
 }
 
 PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
@@ -102,7 +95,7 @@ MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> del
                                                 const WaitingWork& work) {
   update_timeout_margin(delays);
   const Timing& timing = config_.timing;
-  const Duration lag_timeout = timing.lag_timeout + timeout_margin_;
+  const Duration lag_timeout = get_lag_timeout();
   MemberFailures failures;
   for (const MemberDelay& delay : delays) {
     if (!delay.is_connected || delay.silence > lag_timeout) failures.silent.insert(delay.position);
@@ -127,28 +120,6 @@ MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> del
     }
   }
   return failures;
-}
-
-PositionSet FailureDetector::find_slow_members(const PositionSet& readable) const {
-  const LayoutParameters& parameters = classes_.get_parameters();
-  const size_t down_count = parameters.position_count - readable.size();
-  if (down_count >= parameters.fault_limit) return {};
-  std::vector<std::pair<Duration, Position>> members;
-  for (const Position position : readable) members.emplace_back(records_[position].round_trip, position);
-  std::ranges::sort(members, std::greater());
-  const Duration margin = std::max(kMinSlowMargin, kSlowMarginRounds * config_.get_round_duration());
-  // On saturated machines all round trips vary widely, so a slow member must also be an outlier among them.
-  const Duration upper_quartile = members[(members.size() + 3) / 4].first;
-  const Duration lower_quartile = members[members.size() * 3 / 4].first;
-  const Duration outlier_limit = upper_quartile + 2 * (upper_quartile - lower_quartile);
-  const Duration threshold = std::max(members[members.size() / 2].first * 3 / 2, outlier_limit) + margin;
-  PositionSet slow;
-  for (const auto& [round_trip, position] : std::span(members).first(parameters.fault_limit - down_count)) {
-    if (round_trip <= threshold) break;
-    BATCHSTORE_PROBE("detector.slow_member_avoided");
-    slow.insert(position);
-  }
-  return slow;
 }
 
 }  // namespace batchstore

@@ -32,6 +32,11 @@ struct MemberFailures {
   PositionSet failed;  // Lagging members that should be removed.
 };
 
+// More members than this do not fail at once, so their delays are taken for load.
+inline size_t get_max_failed_count(const LayoutParameters& parameters) {
+  return std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
+}
+
 class FailureDetector {
  public:
   FailureDetector(const RowClasses& classes, const ClusterConfig& config)
@@ -48,15 +53,16 @@ class FailureDetector {
   // The last detection removed no connected member with a shorter delay. It follows the slowest member that
   // must be healthy, so a load that slows more members than can fail removes none.
   Duration get_min_failure_delay() const { return min_failure_delay_; }
-  // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
-  // many as leave at most f positions unused. Nearly every batch would wait for one of them.
-  PositionSet find_slow_members(const PositionSet& readable) const;
+  // These two include the current load.
+  Duration get_lag_timeout() const { return config_.timing.lag_timeout + timeout_margin_; }
+  Duration get_blocking_timeout() const {
+    return std::max(config_.timing.get_blocking_timeout() + timeout_margin_, min_failure_delay_);
+  }
 
  private:
   struct Record {
-    PeakDelay peak_delay;   // Of the delays that have ended, and so were no failure.
-    Duration stall{};       // In the last reply.
-    Duration round_trip{};  // Rises faster than it falls, since a server speeds up without reads.
+    PeakDelay peak_delay;  // Of the delays that have ended, and so were no failure.
+    Duration stall{};      // In the last reply.
   };
 
   void update_timeout_margin(std::span<const MemberDelay> delays);
@@ -64,7 +70,6 @@ class FailureDetector {
   // unless most members answer.
   PositionSet find_silent_domains(std::span<const MemberDelay> delays, const PositionSet& silent) const;
   void update_min_failure_delay(std::span<const MemberDelay> delays, const PositionSet& silent);
-  size_t get_max_failed_count() const;
   PositionSet find_blocking_members(const PositionSet& lagging, const WaitingWork& work) const;
 
   const RowClasses& classes_;

@@ -23,7 +23,9 @@ void MemberMonitor::record_reply(Position position, const HeartbeatReply& reply)
     record.earlier_stall = {};
   }
   record.reported_stall = std::max(reply.health.sync_delay, reply.health.fetch_delay);
-  detector_.record_reply(position, context_.get_time() - reply.request_time, record.reported_stall);
+  const Duration round_trip = context_.get_time() - reply.request_time;
+  detector_.record_reply(position, round_trip, record.reported_stall);
+  roles_.record_round_trip(position, round_trip);
 }
 
 std::vector<MemberDelay> MemberMonitor::measure_delays() {
@@ -57,16 +59,13 @@ void MemberMonitor::update_failed_members() {
                          .uncovered_classes = group_.recovery.get_uncovered_classes(),
                          .is_throttled = group_.is_throttled()};
   if (work.is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
-  const MemberFailures previous = std::exchange(failures_, detector_.detect_failures(measure_delays(), work));
+  const std::vector<MemberDelay> delays = measure_delays();
+  const MemberFailures previous = std::exchange(failures_, detector_.detect_failures(delays, work));
+  roles_.update_verdicts(delays, failures_.lagging, detector_, context_.get_time());
   const PositionSet partitioned =
       partitions_.find_partitioned_members(failures_.silent, context_.get_time(), get_blocking_timeout());
   failures_.failed |= partitioned;
   log_changes(previous, partitioned);
-}
-
-Duration MemberMonitor::get_blocking_timeout() const {
-  return std::max(context_.get_timing().get_blocking_timeout() + detector_.get_timeout_margin(),
-                  detector_.get_min_failure_delay());
 }
 
 void MemberMonitor::log_changes(const MemberFailures& previous, const PositionSet& partitioned) const {
@@ -84,7 +83,7 @@ void MemberMonitor::log_changes(const MemberFailures& previous, const PositionSe
 
 PositionSet MemberMonitor::find_responsive_members() const {
   const Duration now = context_.get_time();
-  const Duration timeout = context_.get_timing().lag_timeout + detector_.get_timeout_margin();
+  const Duration timeout = detector_.get_lag_timeout();
   PositionSet responsive;
   for (Position position = 0; position < group_.sessions.size(); ++position) {
     if (group_.sessions[position].connection != 0 &&
@@ -158,7 +157,11 @@ MembershipInput MemberMonitor::make_membership_input() const {
     const MemberSession& session = group_.sessions[position];
     if (session.connection != 0) sessions[group_.view.members[position].server] = &session;
   }
-  MembershipInput input{.now = context_.get_time(), .failed = failures_.failed, .silent = failures_.silent};
+  MembershipInput input{.now = context_.get_time(),
+                        .failed = failures_.failed,
+                        .silent = failures_.silent,
+                        .demoted = roles_.get_demoted(),
+                        .obstructing = roles_.get_obstructing()};
   const bool has_space = has_mostly_free_disks();
   if (has_space) input.full_outliers = find_full_members();
   const absl::flat_hash_set<ServerId> cut_off_servers = partitions_.list_cut_off_servers();

@@ -1,9 +1,11 @@
-// Feeds a leader's failure detectors from its links and sessions, and derives which members get reads.
+// Feeds a leader's timeouts and health policies from its links and sessions, and derives which members get
+// reads.
 #pragma once
 
 #include "coordinator/failure_detector.h"
 #include "coordinator/membership_policy.h"
 #include "coordinator/partition_detector.h"
+#include "coordinator/role_monitor.h"
 
 namespace batchstore {
 
@@ -18,12 +20,12 @@ class MemberMonitor {
   const PositionSet& get_lagging() const { return failures_.lagging; }
   const PositionSet& get_failed() const { return failures_.failed; }
   // No connected member with a shorter delay is removed under the current load.
-  Duration get_blocking_timeout() const;
+  Duration get_blocking_timeout() const { return detector_.get_blocking_timeout(); }
   // Returns the positions with a session that answer in time.
   PositionSet find_responsive_members() const;
   PositionSet find_readable_members() const;
   PositionSet find_full_members() const;
-  PositionSet find_slow_members() const { return detector_.find_slow_members(group_.readable); }
+  PositionSet find_slow_members() const { return roles_.find_avoided_members(group_.readable); }
   // Without a majority, this leader may be the one that is cut off.
   bool hears_majority(Duration timeout) const;
   MembershipInput make_membership_input() const;
@@ -46,6 +48,7 @@ class MemberMonitor {
   const CoordinatorContext& context_;
   const GroupState& group_;
   FailureDetector detector_{group_.classes, group_.config};
+  RoleMonitor roles_{group_};
   PartitionDetector partitions_{group_};
   MemberFailures failures_;
   std::vector<StallRecord> stalls_;           // By position.

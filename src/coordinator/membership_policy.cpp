@@ -46,14 +46,13 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   GroupView view = group_.view;
   view.epoch = std::max(view.epoch + 1, input.min_epoch);
   view.drained = drained_;
-  backlogged_ = backlog_detector_.find_blocking_members(input.now);
   demote_old_disks(view);
   // Members that have not reported count against the eviction limit. A failed one would become unreachable
   // instead of out, which stops the writes and roll-forwards of its rows.
   if (!group_.awaits_first_replies(input.now)) remove_members(view, input);
   for (Position position = 0; position < view.members.size(); ++position) {
     if (view.members[position] == group_.view.members[position]) add_member(view, position, input);
-    update_lag_flag(view.members[position], position, input.now);
+    update_lag_flag(view.members[position], position, input);
     // Only a catch-up makes a member count as a copy again.
     BATCHSTORE_CHECK(group_.view.members[position].state != MemberState::kOut ||
                      view.members[position].state == MemberState::kOut ||
@@ -97,7 +96,7 @@ PositionSet MembershipPolicy::select_leaving_members(const GroupView& view,
   PositionSet leaving;
   for (const Position position : working) {
     const bool is_drained = std::ranges::binary_search(drained_, view.members[position].server);
-    if (!is_drained && !(input.full_outliers | backlogged_).contains(position)) continue;
+    if (!is_drained && !(input.full_outliers | input.obstructing).contains(position)) continue;
     const size_t remaining_count = working.size() - leaving.size() - 1;
     // The next view gives a drained member's position to a spare.
     if (remaining_count > half || (remaining_count == half && is_drained &&
@@ -181,24 +180,31 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
       BATCHSTORE_PROBE("membership.marked_unreachable");
       member.state = MemberState::kUnreachable;
     }
-    if ((has_failed && (group_.joined - input.silent).contains(position)) ||
-        (member.state == MemberState::kOut && backlogged_.contains(position)))
-      delay_return(member.server, input.now);
+    const bool is_out = member.state == MemberState::kOut;
+    const bool was_silent = input.silent.contains(position);
+    if ((has_failed && group_.joined.contains(position) && (is_out || !was_silent)) ||
+        (is_out && group_.active.contains(position) && input.obstructing.contains(position)))
+      delay_return(member.server, input.now, was_silent);
   }
 }
 
-void MembershipPolicy::delay_return(ServerId server, Duration now) {
+void MembershipPolicy::delay_return(ServerId server, Duration now, bool was_silent) {
   const Duration min_delay = group_.config.timing.get_settle_timeout();
   const Duration max_delay = kMaxReturnDelayFactor * min_delay;
   ReturnBackoff& backoff = backoffs_[server];
-  backoff.delay = backoff.return_time < now - max_delay ? min_delay : std::min(2 * backoff.delay, max_delay);
+  const Duration first_delay = was_silent ? Duration{} : min_delay;
+  backoff.delay = backoff.return_time < now - max_delay ? first_delay
+                                                        : std::clamp(2 * backoff.delay, min_delay, max_delay);
+  backoff.was_silent = was_silent;
   backoff.return_time = now + backoff.delay;
 }
 
 bool MembershipPolicy::may_return(ServerId server, const MembershipInput& input) const {
   const auto backoff = backoffs_.find(server);
+  // A server that only pauses is better than none, if rows are unwritable without it.
   return std::ranges::binary_search(input.ready_servers, server) &&
-         (backoff == backoffs_.end() || input.now >= backoff->second.return_time);
+         (backoff == backoffs_.end() || input.now >= backoff->second.return_time ||
+          (backoff->second.was_silent && !group_.unreachable.empty()));
 }
 
 void MembershipPolicy::add_member(GroupView& view, Position position, const MembershipInput& input) {
@@ -273,11 +279,11 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
   out_time.reset();
 }
 
-void MembershipPolicy::update_lag_flag(Member& member, Position position, Duration now) {
+void MembershipPolicy::update_lag_flag(Member& member, Position position, const MembershipInput& input) {
   std::optional<Duration>& last_lag_time = positions_[position].last_lag_time;
-  if (group_.lagging.contains(position)) last_lag_time = now;
+  if (input.demoted.contains(position)) last_lag_time = input.now;
   if (member.state != MemberState::kInSync) last_lag_time.reset();
-  member.is_lagging = last_lag_time > now - group_.config.timing.get_settle_timeout();
+  member.is_lagging = last_lag_time > input.now - group_.config.timing.get_settle_timeout();
 }
 
 }  // namespace batchstore

@@ -1,15 +1,17 @@
 // Chooses the next view: each position's state and server, w, and the witnesses.
 #pragma once
 
-#include "coordinator/backlog_detector.h"
 #include "coordinator/group_state.h"
 
 namespace batchstore {
 
 struct MembershipInput {
   Duration now{};
-  PositionSet failed;         // Active members that should be removed.
-  PositionSet silent;         // Failed members outside this set have stalled writes, and would again.
+  PositionSet failed;   // Active members that should be removed.
+  PositionSet silent;   // Failed members outside this set have stalled writes, and would again.
+  PositionSet demoted;  // They should lose their primaries.
+  PositionSet
+      obstructing;  // Writes wait for them, although they answer. They are evicted if that is possible.
   PositionSet full_outliers;  // Their disks are full, unlike most. They are evicted if that is possible.
   PositionSet cut_off;        // Their link to an in-sync member has failed, so they are not promoted.
   std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
@@ -36,6 +38,7 @@ class MembershipPolicy {
   struct ReturnBackoff {
     Duration delay{};
     Duration return_time = Duration::min();
+    bool was_silent = false;
   };
 
   void demote_old_disks(GroupView& view) const;
@@ -50,7 +53,8 @@ class MembershipPolicy {
                                const PositionSet& leaving, uint32_t skip_limit) const;
   // Returns the lowest w that all commits and roll-forwards satisfy once `evicted` are out.
   uint32_t find_lowest_skip_limit(const PositionSet& evicted) const;
-  void delay_return(ServerId server, Duration now);
+  // The first silence of a server costs it no delay.
+  void delay_return(ServerId server, Duration now, bool was_silent);
   bool may_return(ServerId server, const MembershipInput& input) const;
   void add_member(GroupView& view, Position position, const MembershipInput& input);
   std::vector<ServerId> list_spares(const GroupView& view, const MembershipInput& input) const;
@@ -58,11 +62,9 @@ class MembershipPolicy {
   // Then it prefers the host, and then the rack, that holds the fewest positions.
   ServerId choose_spare(const GroupView& view, Position position, const std::vector<ServerId>& spares) const;
   void fill_position(GroupView& view, Position position, const MembershipInput& input);
-  void update_lag_flag(Member& member, Position position, Duration now);
+  void update_lag_flag(Member& member, Position position, const MembershipInput& input);
 
   const GroupState& group_;
-  BacklogDetector backlog_detector_{group_};
-  PositionSet backlogged_;  // Its last result.
   std::vector<ServerId> drained_;
   std::vector<PositionRecord> positions_;
   absl::btree_map<ServerId, ReturnBackoff> backoffs_;

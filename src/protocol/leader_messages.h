@@ -165,14 +165,18 @@ struct MemberProgress {
                     caught_up_epoch, disk_state)
 };
 
-// What the failure detectors need of a member.
+// The ages of a member's oldest requests, by role.
 struct MemberHealth {
   bool is_stopping = false;
-  Duration sync_delay{};                    // The age of its oldest unfinished sync.
-  Duration fetch_delay{};                   // For how long it has lacked the bytes of a commit.
-  PositionSet stalled_holders;              // Peers whose silence keeps one of its deltas from committing.
+  Duration sync_delay{};     // The age of its oldest unfinished sync.
+  Duration fetch_delay{};    // For how long it has lacked the bytes of a commit.
+  Duration read_delay{};     // The age of its oldest disk read.
+  Duration prepare_delay{};  // The age of its oldest unit that lacks a quorum.
+  // The peers that such units have awaited for the blocking timeout, and for a quarter of prepare_delay.
+  PositionSet stalled_holders;
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
-  BATCHSTORE_FIELDS(is_stopping, sync_delay, fetch_delay, stalled_holders, unreachable_peers)
+  BATCHSTORE_FIELDS(is_stopping, sync_delay, fetch_delay, read_delay, prepare_delay, stalled_holders,
+                    unreachable_peers)
 };
 
 // What the scheduler needs of a member.

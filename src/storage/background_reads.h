@@ -40,6 +40,7 @@ class BackgroundReads {
   void count_error(const absl::Status& status);
   uint64_t get_failed_read_count() const { return failed_read_count_; }
   Duration measure_stall(Duration now) { return stalls_.measure_stall(now); }
+  Duration measure_age(Duration now) { return stalls_.measure_age(now); }
 
  private:
   struct BucketVersion {

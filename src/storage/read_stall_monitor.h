@@ -29,11 +29,21 @@ class ReadStallMonitor {
     return now - observation_time_;
   }
 
+  // Returns the time since the first call after the oldest read began.
+  Duration measure_age(Duration now) {
+    const uint64_t end_sequence = oldest_sequence_ + is_finished_.size();
+    if (marks_.empty() || marks_.back().first != end_sequence) marks_.emplace_back(end_sequence, now);
+    while (!marks_.empty() && marks_.front().first <= oldest_sequence_) marks_.pop_front();
+    return marks_.empty() ? Duration{} : now - marks_.front().second;
+  }
+
  private:
   std::deque<bool> is_finished_;  // From the oldest unfinished read on.
   uint64_t oldest_sequence_ = 1;
   uint64_t observed_sequence_ = 0;
   Duration observation_time_{};
+  // The reads before each sequence had begun at its time. At most one per element of is_finished_.
+  std::deque<std::pair<uint64_t, Duration>> marks_;
 };
 
 }  // namespace batchstore::storage

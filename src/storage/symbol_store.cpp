@@ -282,7 +282,8 @@ class FileSymbolStore final : public SymbolStore {
   bool lacks_log_space() const override { return log_.lacks_space(); }
 
   StoreStalls measure_stalls() override {
-    return {reads_.measure_stall(parts_.runtime.get_time()), buffer_.get_job_running_time()};
+    const Duration now = parts_.runtime.get_time();
+    return {reads_.measure_stall(now), buffer_.get_job_running_time(), reads_.measure_age(now)};
   }
 
  private:

@@ -111,6 +111,8 @@ struct StoreSpace {
 struct StoreStalls {
   Duration read_time{};
   Duration write_job_time{};  // One batch of symbols, a checkpoint, or the deletion of a table's files.
+  Duration read_age{};  // Of the oldest read, with its wait behind others. Only as precise as the calls are
+                        // frequent.
 };
 
 // The stripes whose tags share an index page.

@@ -13,10 +13,13 @@ constexpr int kTimeoutsPerNewConnection = 4;
 constexpr Duration kMaxMoveDelay = std::chrono::seconds(1);
 // A gateway with a slow path to a leader stops and resumes serving its group about once per round trip.
 constexpr Duration kGroupLossHoldTime = std::chrono::seconds(3);
-// A gateway is slow if its round trip exceeds kSlowRoundTripFactor times another's by kMinSlowRoundTrip.
-constexpr Duration kMinSlowRoundTrip = std::chrono::milliseconds(50);
-constexpr int kSlowRoundTripFactor = 4;
-constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
+// A request that takes longer starts measurements. It is also the HealthPolicy's min_excess.
+constexpr Duration kLateReplyDelay = std::chrono::milliseconds(20);
+constexpr Duration kMeasurementDuration = std::chrono::seconds(1);
+// Upper bounds. The short interval applies while a verdict is about to change.
+constexpr Duration kShortMeasurementInterval = std::chrono::milliseconds(50);
+constexpr Duration kLongMeasurementInterval = std::chrono::milliseconds(300);
+constexpr uint32_t kSlowMeasurementCount = 6;
 
 }  // namespace
 
@@ -26,7 +29,9 @@ GatewayLink::Gateway::Gateway(ClientContext& context, const NodeConfig& node, ui
       rank(!context.network.is_local_address(node.address), context.runtime.generate_random()) {}
 
 GatewayLink::GatewayLink(ClientContext& context)
-    : context_(context), check_timer_(context.runtime.create_timer([this] { run_check(); })) {}
+    : context_(context),
+      health_policy_({.slow_interval_count = kSlowMeasurementCount, .min_hold_time = kMaxMoveDelay}),
+      check_timer_(context.runtime.create_timer([this] { run_check(); })) {}
 
 void GatewayLink::on_topology_change() {
   const std::vector<NodeConfig>& nodes = context_.config.gateways;
@@ -98,10 +103,14 @@ void GatewayLink::send_probe(Gateway& gateway) {
   if (gateway.probe_deadline) return;
   gateway.probe_deadline =
       context_.runtime.get_time() + get_timeout() * (gateway.health ? 1 : kTimeoutsPerNewConnection);
+  start_measurement(gateway);
+  schedule_check(*gateway.probe_deadline);
+}
+
+void GatewayLink::start_measurement(Gateway& gateway) {
   if (gateway.health && !gateway.probe_time) gateway.probe_time = context_.runtime.get_time();
   ++gateway.unanswered_probe_count;
   gateway.peer.send(create_probe(gateway));
-  schedule_check(*gateway.probe_deadline);
 }
 
 // A move loses the requests in flight, so a gateway stays overdue until it answers a probe within the
@@ -109,14 +118,16 @@ void GatewayLink::send_probe(Gateway& gateway) {
 void GatewayLink::record_probe_reply(Gateway& gateway) {
   const Duration now = context_.runtime.get_time();
   // A slow gateway must not raise the timeout while the client has a faster one.
-  const bool is_outlier = gateway.is_overdue && current_ != nullptr && current_->is_answering();
+  const bool is_outlier =
+      (gateway.is_overdue || (&gateway != current_ && health_policy_.is_slow(gateway.peer.get_index()))) &&
+      current_ != nullptr && current_->is_answering();
   const std::optional<Duration> probe_time = std::exchange(gateway.probe_time, std::nullopt);
   if (probe_time && gateway.health && !is_outlier)
     context_.reply_timeout.record_round_trip(now - *probe_time);
   if (!gateway.health) {
-    gateway.round_trips = {};
+    gateway.round_trip = {};
   } else if (probe_time) {
-    gateway.round_trips = {now - *probe_time, gateway.round_trips[0], gateway.round_trips[1]};
+    gateway.round_trip = now - *probe_time;
   }
   if (gateway.unanswered_probe_count > 0) --gateway.unanswered_probe_count;
   if (gateway.unanswered_probe_count > 0 || !gateway.probe_deadline) return;
@@ -146,27 +157,43 @@ void GatewayLink::check_silence(Duration now) {
   }
 }
 
-// The timeout adapts to the current gateway, so only a comparison shows that it has gradually become slow.
+// A late plan may be its leader's fault. A probe waits in the same queues as a request, but not for a leader.
 void GatewayLink::measure_round_trips(Duration now) {
-  const auto has_long_round_trip = [](const Gateway& gateway) {
-    return gateway.is_answering() && gateway.get_round_trip() > kMinSlowRoundTrip;
+  const auto is_doubtful = [&](const Gateway& gateway) {
+    const uint32_t index = gateway.peer.get_index();
+    return gateway.health && (health_policy_.is_suspected(index) || health_policy_.is_slow(index));
   };
-  if (now < next_measurement_time_ || current_ == nullptr || gateways_.size() < 2) return;
-  if (get_timeout() <= kMinSlowRoundTrip && std::ranges::none_of(gateways_, has_long_round_trip)) return;
-  next_measurement_time_ = now + kMeasurementInterval;
-  for (Gateway& gateway : gateways_) {
-    if (gateway.is_answering()) send_probe(gateway);
+  if (current_ == nullptr || gateways_.size() < 2 ||
+      (now >= measurement_end_time_ && std::ranges::none_of(gateways_, is_doubtful)))
+    return;
+  if (now < next_measurement_time_) return schedule_check(next_measurement_time_);
+  for (const Gateway& gateway : gateways_) {
+    if (!gateway.health) continue;
+    health_policy_.record_delay(gateway.peer.get_index(),
+                                std::max(gateway.round_trip, now - gateway.probe_time.value_or(now)));
   }
+  health_policy_.end_interval(now, kLateReplyDelay);
+  const bool compares_gateways = std::ranges::any_of(gateways_, is_doubtful);
+  Duration interval = kLongMeasurementInterval;
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.health) continue;
+    if (!gateway.probe_time && (compares_gateways || &gateway == current_)) start_measurement(gateway);
+    const uint32_t index = gateway.peer.get_index();
+    if (health_policy_.is_suspected(index) &&
+        !(health_policy_.is_slow(index) && health_policy_.is_outlier(index)))
+      interval = kShortMeasurementInterval;
+  }
+  next_measurement_time_ = now + add_jitter(context_.runtime, interval);
+  schedule_check(next_measurement_time_);
 }
 
 bool GatewayLink::is_slow(const Gateway& gateway, Duration now) const {
-  return std::ranges::any_of(gateways_, [&](const Gateway& other) {
-    const Duration round_trip = std::ranges::max(other.round_trips);
-    return other.is_answering() && now >= other.stable_time && round_trip != Duration{} &&
-           other.count_served_groups() >= gateway.count_served_groups() &&
-           (&other == current_ || now >= other.return_time) &&
-           gateway.get_round_trip() > kSlowRoundTripFactor * round_trip + kMinSlowRoundTrip;
-  });
+  const auto is_better = [&](const Gateway& other) {
+    return other.is_answering() && !health_policy_.is_slow(other.peer.get_index()) &&
+           now >= other.stable_time && other.count_served_groups() >= gateway.count_served_groups() &&
+           (&other == current_ || now >= other.return_time);
+  };
+  return health_policy_.is_slow(gateway.peer.get_index()) && std::ranges::any_of(gateways_, is_better);
 }
 
 // Keeps connections to the first two gateways that answer, and retries the failed ones that rank higher.
@@ -277,7 +304,11 @@ bool GatewayLink::on_peer_frame(PeerLink& peer, Bytes frame) {
     if (std::exchange(gateway.probe_deadline, std::nullopt)) schedule_check(Duration{});
     gateway.is_overdue = false;
     last_frame_time_ = context_.runtime.get_time();
-    first_send_time_.reset();
+    if (last_frame_time_ - std::exchange(first_send_time_, std::nullopt).value_or(last_frame_time_) >
+        kLateReplyDelay) {
+      measurement_end_time_ = last_frame_time_ + kMeasurementDuration;
+      schedule_check(next_measurement_time_);
+    }
   }
   if (get_message_type(frame) != MessageType::kGatewayHealth)
     return &gateway != current_ || dispatch_reply(frame);

@@ -1,10 +1,10 @@
 // Chooses the gateway through which a client gets the plans and views of all groups. See docs/gateways.md.
 #pragma once
 
-#include <array>
 #include <deque>
 
 #include "client/client_context.h"
+#include "common/health_policy.h"
 #include "protocol/gateway_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/peer_link.h"
@@ -65,8 +65,6 @@ class GatewayLink final : private PeerLink::Observer {
     Gateway(ClientContext& context, const NodeConfig& node, uint32_t index, Observer& observer);
     bool is_answering() const { return health && !is_overdue; }
     size_t count_served_groups() const { return health->served_groups.size(); }
-    // One late reply may only have met a pause.
-    Duration get_round_trip() const { return std::ranges::min(round_trips); }
 
     PeerLink peer;
     std::pair<bool, uint64_t> rank;  // Whether it is remote, and a random number.
@@ -77,9 +75,9 @@ class GatewayLink final : private PeerLink::Observer {
     std::optional<Duration> probe_deadline;  // Until the reply, or any frame of the current gateway.
     std::optional<Duration> probe_time;      // Of the unanswered probe on an established connection.
     uint32_t unanswered_probe_count = 0;
-    std::array<Duration, 3> round_trips{};  // Of the last probes on this connection, newest first, or 0.
-    Duration return_time{};                 // Until then, it replaces no gateway that is as healthy.
-    Duration stable_time{};                 // Until then, only a client without a route moves to it.
+    Duration round_trip{};   // Of the last probe on this connection, or 0.
+    Duration return_time{};  // Until then, it replaces no gateway that is as healthy.
+    Duration stable_time{};  // Until then, only a client without a route moves to it.
   };
 
   Duration get_timeout() const { return context_.reply_timeout.get_timeout(); }
@@ -89,10 +87,12 @@ class GatewayLink final : private PeerLink::Observer {
   void run_check();
   GatewayProbe create_probe(const Gateway& gateway) const;
   void send_probe(Gateway& gateway);
+  // Like send_probe, but a late reply does not make the gateway overdue.
+  void start_measurement(Gateway& gateway);
   void record_probe_reply(Gateway& gateway);
   void check_silence(Duration now);
   void measure_round_trips(Duration now);
-  // Returns whether another gateway serves as many groups, and answers far sooner.
+  // Returns whether the gateway is slow, and another that serves as many groups is not.
   bool is_slow(const Gateway& gateway, Duration now) const;
   void contact_gateways(Duration now);
   void finalize_ranking();
@@ -117,7 +117,9 @@ class GatewayLink final : private PeerLink::Observer {
   Duration last_frame_time_{};
   std::optional<Duration> first_send_time_;
   bool are_checks_suspended_ = true;
+  HealthPolicy health_policy_;  // Its peers are the indexes of gateways_.
   Duration next_measurement_time_{};
+  Duration measurement_end_time_ = Duration::min();  // Set by each late reply to a request.
   Duration check_time_{};
   std::unique_ptr<Timer> check_timer_;
   PlanBatch batch_;  // Kept only for the capacity of its vectors.

@@ -316,6 +316,8 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
       .health = {.is_stopping = monitor_.is_stopping(),
                  .sync_delay = replica_.get_sync_delay(),
                  .fetch_delay = fetcher_.get_delay(),
+                 .read_delay = replica_.get_store().measure_stalls().read_age,
+                 .prepare_delay = replicator_.get_prepare_delay(),
                  .stalled_holders = replicator_.get_stalled_holders(),
                  .unreachable_peers = prober_.list_unreachable_peers()},
       .rounds = {.idle_round_demand = gate_.get_idle_round_demand(),

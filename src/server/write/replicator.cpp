@@ -1,6 +1,7 @@
 #include "server/write/replicator.h"
 
 #include "common/bytes.h"
+#include "common/health_policy.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore {
@@ -364,8 +365,15 @@ void Replicator::handle_disconnect(Position holder) {
   }
 }
 
+Duration Replicator::get_prepare_delay() const {
+  const auto oldest =
+      std::ranges::find_if(units_, [](const auto& entry) { return !entry.second.is_requested; });
+  return oldest == units_.end() ? Duration{} : context_.get_time() - oldest->second.start_time;
+}
+
 PositionSet Replicator::get_stalled_holders() const {
-  return find_awaited_holders(context_.get_timing().get_blocking_timeout());
+  return find_awaited_holders(
+      std::max(context_.get_timing().get_blocking_timeout(), get_prepare_delay() / kFailureDelayFactor));
 }
 
 bool Replicator::awaits_eviction(const RowKey& row) const {

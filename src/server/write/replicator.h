@@ -45,6 +45,8 @@ class Replicator {
   void handle_prepare_reply(Position holder, const PrepareReply& reply);
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
+  // These two are the fields of MemberHealth.
+  Duration get_prepare_delay() const;
   PositionSet get_stalled_holders() const;
   // Returns whether `row` cannot commit before an eviction that is overdue, as while etcd is down.
   bool awaits_eviction(const RowKey& row) const;

@@ -1,6 +1,4 @@
 // One server's links to its peers lose only some messages, while the leader and the clients reach it.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -76,7 +74,6 @@ TEST_F(PartialLink, AServerWhoseLargePacketsAreLostIsEvicted) {
   });
 }
 
-// A known issue: stalled Prepares alone cause no eviction.
 TEST_F(PartialLink, WritesContinueWhileAPrimaryDeliversOnlyProbes) {
   start_cluster({});
   cluster_->set_frame_hook(
@@ -84,8 +81,12 @@ TEST_F(PartialLink, WritesContinueWhileAPrimaryDeliversOnlyProbes) {
         const bool is_stalled = info.source == name && get_message_type(info.frame) == MessageType::kPrepare;
         return is_stalled ? FrameAction::kHold : FrameAction::kDeliver;
       });
-  const bool is_written = wait_for_call(start_write(WriteKind::kPut, {kRow})) == ErrorCode::kOk;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, {kRow}, 0, 2s)), ErrorCode::kOk);
+  // Each return of its primaries delays writes again, so the returns must become rare.
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  EXPECT_LT(measure_slowest_write(50ms, 60s), 2s);
+  EXPECT_LE(cluster_->get_view(0).epoch - epoch, 12);
+  EXPECT_EQ(get_eviction_count(), 0);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // Trap: a disk completes each operation before it counts as stalled, but its backlog pauses the group's
 // writes.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -51,9 +50,8 @@ TEST_F(SlowDisk, TheStatusAndATimeoutNameTheMemberBeforeItsEviction) {
   EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
 }
 
-// Expected to fail: the primary waits for its own disk. The rising delay models a queue that grows but
-// advances, so the server reports no stall.
-TEST_F(SlowDisk, APrimaryWithALongReadQueueLoadsItsRowsFromPeers) {
+// The rising delay models a queue that grows but advances, so the server reports no stall.
+TEST_F(SlowDisk, APrimaryWithALongReadQueueLosesItsPrimaries) {
   constexpr ServerId kPrimary = 0;
   std::vector<int64_t> ids;
   for (int64_t id = 0; ids.size() < 40; ++id) {
@@ -71,20 +69,11 @@ TEST_F(SlowDisk, APrimaryWithALongReadQueueLoadsItsRowsFromPeers) {
   std::vector<PendingCall> writes;
   for (const int64_t id : ids) {
     behavior.read_job_delay += 250ms;
-    writes.push_back(start_write(WriteKind::kAdd, {id}, 0, 5s));
+    writes.push_back(start_write(WriteKind::kAdd, {id}, 0, 2s));
     run_for(50ms);
   }
-  std::vector<ErrorCode> codes;
-  codes.reserve(writes.size());
-  for (const PendingCall& write : writes) codes.push_back(wait_for_call(write));
-  EXPECT_EQ(codes.front(), ErrorCode::kOk);  // Its read found an empty queue.
-  // A write that times out in the client's window is kBusy, and one that was sent is kOutcomeUnknown.
-  for (const PendingCall& write : writes) {
-    EXPECT_THAT((*write)->code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kOutcomeUnknown, ErrorCode::kBusy));
-    EXPECT_TRUE((*write)->ok() || (*write)->message.find("timed out") != std::string::npos);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::Each(ErrorCode::kOk)), "codes");
-  EXPECT_FALSE(cluster_->get_view(0).members[kPrimary].is_lagging);
+  for (const PendingCall& write : writes) EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_TRUE(cluster_->get_view(0).members[kPrimary].is_lagging);
   EXPECT_EQ(get_eviction_count(), eviction_count);
   behavior = {};
   run_for(15s);  // Lets the delayed reads complete.

@@ -87,11 +87,11 @@ TEST_F(MembershipPolicyTest, NeitherEvictsNorRebuildsOldDisksWithoutACurrentOne)
   EXPECT_EQ(choose_view().get_positions(MemberState::kCatchingUp), make_range(0, 13));
 }
 
-TEST_F(MembershipPolicyTest, TakesThePrimariesOfALaggingMember) {
+TEST_F(MembershipPolicyTest, TakesThePrimariesOfADemotedMember) {
   add_reports(make_range(0, 14));
   group_.responsive = make_range(0, 14);
-  group_.lagging = make_range(0, 1);
-  const GroupView view = choose_view();
+  const GroupView view = MembershipPolicy(group_).choose_view(
+      {.now = group_.start_time + config_.timing.lag_timeout, .demoted = make_range(0, 1)});
   EXPECT_EQ(view.get_lagging_positions(), make_range(0, 1));
   EXPECT_EQ(view.members[0].state, MemberState::kInSync);
 }
