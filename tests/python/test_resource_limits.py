@@ -46,28 +46,38 @@ try:
 except (MemoryError, batchstore.UnavailableError):
     print(table.get(0).tolist())
 """
-# Searches the lowest limit at which a forked child opens a table, and then tries the 800 KiB below it.
+# Searches the lowest limit at which a forked child opens a table, and then tries each page of the 800 KiB
+# below it. The limits that end the process can be only a few pages.
 TIGHT_LIMIT_SOURCE = """
-import bisect, os, pathlib, resource, signal, sys, batchstore
+import bisect, ctypes, os, pathlib, resource, signal, sys, batchstore
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-def run_child(margin_kib):
+malloc = ctypes.CDLL(None).malloc
+malloc.restype = ctypes.c_void_p
+def start_child(margin_kib):
     if (process_id := os.fork()) == 0:
         signal.alarm(10)
         used_bytes = int(pathlib.Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
-        resource.setrlimit(resource.RLIMIT_AS, (used_bytes + margin_kib * 1024,) * 2)
+        limit_bytes = used_bytes + margin_kib * 1024
+        resource.setrlimit(resource.RLIMIT_AS, (used_bytes, limit_bytes))
+        while malloc(4096):  # The inherited heap may have room for all small allocations.
+            pass
+        resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
         try:
             batchstore.connect(sys.argv[1], cache_bytes=0, timeout=5).open_table(sys.argv[2])
             os._exit(0)
         finally:
             os._exit(3)
+    return process_id
+def wait_for_child(process_id):
     status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
     if status not in (0, 3):
         print("a child ended with status", status)
         sys.exit()
     return status
-threshold_kib = bisect.bisect_left(range(2**20), True, key=lambda margin_kib: run_child(margin_kib) == 0)
-for margin_kib in range(threshold_kib - 800, threshold_kib, 20):
-    run_child(margin_kib)
+threshold_kib = bisect.bisect_left(range(2**20), True, key=lambda kib: wait_for_child(start_child(kib)) == 0)
+for first_kib in range(threshold_kib - 800, threshold_kib, 80):
+    for process_id in [start_child(first_kib + offset_kib) for offset_kib in range(0, 80, 4)]:
+        wait_for_child(process_id)
 """
 ENVIRONMENT = {**os.environ, "MALLOC_ARENA_MAX": "1"}
 
