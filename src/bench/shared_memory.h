@@ -61,8 +61,13 @@ inline bool claim_atomically(uint64_t& target, uint64_t value) {
 // An insert-only set with false positives, which is small enough to stay in the CPU's caches.
 class SharedKeyFilter {
  public:
-  void insert_key(uint64_t key) const { std::atomic_ref(get_word(key)).fetch_or(get_mask(key)); }
-  bool may_contain(uint64_t key) const { return (load_atomically(get_word(key)) & get_mask(key)) != 0; }
+  void insert_key(uint64_t key) const {
+    if (load_atomically(has_keys_[0]) == 0) std::atomic_ref(has_keys_[0]).store(1);
+    std::atomic_ref(get_word(key)).fetch_or(get_mask(key));
+  }
+  bool may_contain(uint64_t key) const {
+    return load_atomically(has_keys_[0]) != 0 && (load_atomically(get_word(key)) & get_mask(key)) != 0;
+  }
 
  private:
   static constexpr size_t kWordCount = size_t{1} << 16U;
@@ -71,6 +76,7 @@ class SharedKeyFilter {
   static uint64_t get_mask(uint64_t key) { return uint64_t{1} << mix_bits(key) % 64; }
 
   SharedMemoryArray<uint64_t> words_{kWordCount};
+  SharedMemoryArray<uint64_t> has_keys_{1};  // Spares a load without updates two cache misses per row.
 };
 
 // An insert-only hash table with open addressing. Entry has a member `key`; 0 marks an unused entry.

@@ -19,19 +19,19 @@ class SyntheticSource {
         // All workers draw the same bursts.
         random_(derive_seed(derive_seed(common_seed_, static_cast<uint64_t>(kind)),
                             kind == RequestKind::kBurst ? 0 : uint64_t{options.first_worker} + worker)),
-        ranks_(options.row_count,
-               kind == RequestKind::kWrite && phase.load.has_uniform_updates ? 0 : phase.load.zipf_exponent) {
-  }
+        zipf_exponent_(
+            kind == RequestKind::kWrite && phase.load.has_uniform_updates ? 0 : phase.load.zipf_exponent) {}
 
   bool operator()(Request& request) {
     const std::optional<Duration> time = draw_time();
     if (!time || *time >= phase_.get_duration()) return false;
     request.time = *time;
     request.ids.resize(get_request_size());
+    for (int64_t& id : request.ids) id = static_cast<int64_t>(draw_rank());
+    if (zipf_exponent_ == 0 && kind_ != RequestKind::kBurst) return true;  // A permutation changes nothing.
     const RowPermutation rows(
         options_.row_count,
         get_hot_set_seed(is_closed_loop() ? get_steady_time() - phase_.start_time : *time));
-    for (int64_t& id : request.ids) id = static_cast<int64_t>(draw_rank());
     for (int64_t& id : request.ids) id = static_cast<int64_t>(rows.get_id(static_cast<uint64_t>(id)));
     return true;
   }
@@ -77,7 +77,8 @@ class SyntheticSource {
   RequestKind kind_;
   uint64_t common_seed_;
   RandomSource random_;
-  ZipfDistribution ranks_;
+  double zipf_exponent_;
+  ZipfDistribution ranks_{options_.row_count, zipf_exponent_};
   int64_t request_count_ = 0;
   double seconds_ = 0;
 };
