@@ -205,8 +205,11 @@ void GroupReader::request_plan(ReadBatch& batch) {
   request.remaining_rounds =
       count_rounds(options.deadline - now, context_.config.get_group_round_duration(group_));
   request.items.clear();
+  PositionSet direct_positions;
   for (const ReadAttempt& attempt : batch.get_attempts()) {
     const Position position = request.items.emplace_back(attempt.target->item).position;
+    if (direct_positions.contains(position)) continue;
+    direct_positions.insert(position);
     // Most reads are direct, so a new connection's handshake can overlap the plan's round trip.
     const Member& member = leader_.get_view().members[position];
     if (member.is_active() && !std::ranges::binary_search(request.excluded, position)) {
@@ -349,21 +352,23 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   if (read.source.server != server) return false;
   ReadAttempt& attempt = batch->get_attempt(read);
   prefetch_next_reads(*batch, read);
-  if (reply.code == ReplyCode::kOk &&
-      reply.symbol.size() != batch->get_options().get_table(*attempt.target).reply_bytes)
-    return false;
+  if (reply.code == ReplyCode::kOk && reply.symbol.size() != attempt.reply_bytes) return false;
   const bool was_outstanding = batch->is_outstanding(read);
   sender_.finish_read(read);
   if (!was_outstanding) return discard_reply();
 
+  const bool ends_run = read.next_read == read_index;
   if (reply.code != ReplyCode::kOk) {
     if (reply.code == ReplyCode::kBusy && !attempt.is_hedge) ++context_.statistics.busy_replies;
     retrier_.retry_attempt(*batch, attempt, get_read_failure(reply.code), read.source);
   } else {
     const PhaseTimer::DecodeScope decode_scope(*batch->get_options().phase_timer, /*symbol_count=*/1);
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
-    if (++attempt.received_count == attempt.set_size)
-      finish_attempt(*batch, attempt, content, /*ends_run=*/read.next_read == read_index);
+    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content, ends_run);
+    // The next reply of the run is usually in the same packet.
+    if (!ends_run && batch->get_open_count() > kMaxFramesPerSend &&
+        batch->get_open_count() % kMaxFramesPerSend != 0)
+      return true;
   }
   // A server that reads from its peers must keep serving its own rounds.
   if (const Duration delay = batch->get_flow().get_reply_deferral();

@@ -67,7 +67,7 @@ PositionSet ReadBatch::get_excluded_positions() const {
 
 void ReadBatch::add_attempt(ReadTarget& target) {
   BATCHSTORE_CHECK(phase_ != Phase::kReading);
-  attempts_.push_back({.target = &target});
+  attempts_.emplace_back().target = &target;
   ++open_count_;
 }
 
@@ -83,6 +83,7 @@ void ReadBatch::add_hedge(uint32_t attempt_index, const PositionSet& set, const 
                        .first_read = static_cast<uint32_t>(reads_.size()),
                        .item = attempt_index,
                        .rival = attempt_index,
+                       .reply_bytes = original.reply_bytes,
                        .set_size = static_cast<uint16_t>(set.size()),
                        .is_hedge = true});
   for (const Position position : set)
@@ -183,28 +184,30 @@ void ReadBatch::begin_reading(const PlanReply& reply, const GroupView& view, Dur
   plan.overtaking_delay = std::max(wait - last_offset * round_duration, Duration{});
   std::span<const Grant> grants = reply.grants;
   auto copy = reply.copy_grants.begin();
+  reads_.resize(grants.size() + reply.copy_grants.size());
+  auto next_read = reads_.begin();
   for (uint32_t index = 0; index < attempts_.size(); ++index) {
     ReadAttempt& attempt = attempts_[index];
     attempt.buffer = scratch == nullptr ? part_->sink->get_output_address(*attempt.target)
                                         : scratch + index * scratch_bytes;
+    attempt.reply_bytes = static_cast<uint32_t>(get_options().get_table(*attempt.target).reply_bytes);
     attempt.item = index;
-    attempt.first_read = static_cast<uint32_t>(reads_.size());
+    attempt.first_read = static_cast<uint32_t>(next_read - reads_.begin());
     if (copy != reply.copy_grants.end() && copy->item == index) {
       attempt.min_version = copy->min_version;
-      reads_.push_back({.attempt = index,
-                        .source = {copy->server, kCopyPosition},
-                        .round_time = now + copy->round_offset * time_per_offset});
+      *next_read++ = {.attempt = index,
+                      .source = {copy->server, kCopyPosition},
+                      .round_time = now + copy->round_offset * time_per_offset};
       ++copy;
     }
     for (const Grant& grant : grants.first(reply.set_sizes[index])) {
-      reads_.push_back(
-          {.attempt = index,
-           .source = {view.members[grant.position].server, static_cast<Position>(grant.position)},
-           .round_time = now + uint32_t{grant.round_offset} * time_per_offset,
-           .round_offset = grant.round_offset});
+      *next_read++ = {.attempt = index,
+                      .source = {view.members[grant.position].server, static_cast<Position>(grant.position)},
+                      .round_time = now + uint32_t{grant.round_offset} * time_per_offset,
+                      .round_offset = grant.round_offset};
     }
     grants = grants.subspan(reply.set_sizes[index]);
-    attempt.set_size = static_cast<uint16_t>(reads_.size() - attempt.first_read);
+    attempt.set_size = static_cast<uint16_t>(next_read - reads_.begin() - attempt.first_read);
   }
   plan.term = reply.term;
   plan.read_index = reply.read_index;

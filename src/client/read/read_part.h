@@ -28,8 +28,9 @@ struct ReadTarget {
 
 inline constexpr uint32_t kNoAttempt = UINT32_MAX;
 
-// One attempt to read a target from one recovery set or hot copy.
-struct ReadAttempt {
+// One attempt to read a target from one recovery set or hot copy. Replies visit the attempts in no order, so
+// each is one cache line.
+struct alignas(kCacheLineBytes) ReadAttempt {
   ReadTarget* target = nullptr;
   std::byte* buffer = nullptr;  // Where it decodes: the caller's buffer, or the batch's scratch memory.
   RowTrailer trailer;
@@ -37,6 +38,7 @@ struct ReadAttempt {
   uint32_t first_read = 0;      // Into ReadBatch::get_reads.
   uint32_t item = 0;            // Of the plan, and so the index of the planned attempt.
   uint32_t rival = kNoAttempt;  // The other open attempt of the target.
+  uint32_t reply_bytes = 0;     // ReadTable::reply_bytes of the target, once the attempt has reads.
   uint16_t set_size = 0;
   uint16_t received_count = 0;
   bool is_open = true;
@@ -44,6 +46,7 @@ struct ReadAttempt {
   bool needs_plan = false;    // A hedge of this attempt has failed.
   bool has_conflict = false;  // Two symbols disagree on the version of a row.
 };
+static_assert(sizeof(ReadAttempt) == kCacheLineBytes);
 
 struct ReadTable {
   std::shared_ptr<const TableContext> context;
@@ -81,7 +84,8 @@ class ReadSink {
   // Returns the scratch memory that an attempt needs, or 0 if it decodes at get_output_address.
   virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
   virtual std::byte* get_output_address(const ReadTarget& /*target*/) const { return nullptr; }
-  // Starts to load the memory that the next symbol of `attempt` will be written to.
+  // Starts to load the memory that the next symbol of `attempt` will be written to. Its target is not in
+  // the CPU's caches yet.
   virtual void prefetch_output(const ReadAttempt& /*attempt*/) const {}
   // XORs in the symbol of `position`, which has ReadTable::reply_bytes bytes. Returns the content decoded
   // so far, which may alias `symbol`.

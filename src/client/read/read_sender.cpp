@@ -38,8 +38,8 @@ ReadSender::ReadSender(ClientContext& context, ServerPool& servers)
 void ReadSender::send_reads(ReadBatch& batch, const Options& options,
                             absl::FunctionRef<void(const SymbolRead&)> on_unreachable) {
   for (const SymbolRead& read : batch.get_reads().subspan(options.first_read)) {
-    if (!batch.is_outstanding(read)) continue;
     const ServerId server = read.source.server;
+    if (servers_.find_connection(server) != 0 || !batch.is_outstanding(read)) continue;
     if (!servers_.contains(server) || !servers_.get_server_link(server).open()) on_unreachable(read);
   }
   link_reads(batch, options.first_read);
