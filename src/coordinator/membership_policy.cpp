@@ -182,7 +182,9 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
     }
     const bool is_out = member.state == MemberState::kOut;
     const bool was_silent = input.silent.contains(position);
-    if ((has_failed && group_.joined.contains(position) && (is_out || !was_silent)) ||
+    const bool is_running =
+        was_silent ? is_out && group_.sessions[position].connection != 0 : group_.joined.contains(position);
+    if ((has_failed && is_running) ||
         (is_out && group_.active.contains(position) && input.obstructing.contains(position)))
       delay_return(member.server, input.now, was_silent);
   }

@@ -51,14 +51,15 @@ void RoleMonitor::update_verdicts(std::span<const MemberDelay> members, const Po
   replies_.end_interval(
       now, std::max(kMinRoundTripExcess, kRoundTripExcessRounds * group_.config.get_round_duration()));
 
-  // Other rules decide about these holders. One without space refuses PREPAREs.
-  PositionSet excused = lagging | (group_.active - group_.joined);
+  PositionSet short_of_space;  // They may refuse PREPAREs, about which other rules decide.
   for (const Position position : group_.joined) {
-    if (group_.sessions[position].reply.progress.disk_state != DiskState::kNormal) excused.insert(position);
+    if (group_.sessions[position].reply.progress.disk_state != DiskState::kNormal)
+      short_of_space.insert(position);
   }
   const Duration timeout = detector.get_blocking_timeout();
-  const PositionSet slow_holders = judge_holders(excused, now, timeout);
-  judge_primaries(members, excused, now, timeout);
+  // A holder that lags at times, as one that keeps restarting does, may never reach a timeout of `detector`.
+  const PositionSet slow_holders = judge_holders(short_of_space, now, timeout);
+  judge_primaries(members, short_of_space | lagging | (group_.active - group_.joined), now, timeout);
   const PositionSet backlogged =
       judge_folds(lagging, now, std::max(timeout, kFoldFailureDelays * detector.get_min_failure_delay()));
   log_verdict(slow_holders - obstructing_, "answers PREPAREs far later than the other holders");
@@ -95,7 +96,7 @@ PositionSet RoleMonitor::judge_holders(const PositionSet& excused, Duration now,
   for (const Position reporter : group_.joined) {
     Record& record = records_[reporter];
     PositionSet awaited = find_awaited_holders(reporter, excused);
-    if (!awaited.empty() || !primaries_.is_slow(reporter)) {
+    if (!awaited.empty() || !(primaries_.is_slow(reporter) || group_.view.members[reporter].is_lagging)) {
       if (awaited.size() > max_holder_count) awaited = {};
       record.awaited_holders = awaited;
       record.holder_delay = group_.sessions[reporter].reply.health.prepare_delay;

@@ -70,12 +70,8 @@ TEST_P(CrashLoop, WithStalledSyncsStopsNoWrites) {
   expect_write_progress();
 }
 
-// Commits skip the holder, so only its fetches show the fault.
-class CrashLoopOfASkippedHolder : public CrashLoop {};
-INSTANTIATE_TEST_SUITE_P(, CrashLoopOfASkippedHolder,
-                         testing::Combine(testing::Values("simplex15"), testing::Values(5, 100)));
-
-TEST_P(CrashLoopOfASkippedHolder, WithFailingFetchesStopsNoWrites) {
+// If commits skip the holder, only its fetches show the fault. Otherwise only the primaries' reports do.
+TEST_P(CrashLoop, WithLostDeltasStopsNoWrites) {
   cluster_->set_frame_hook([this](const FrameInfo& info) {
     return blocks_delta(info) ? FrameAction::kReset : FrameAction::kDeliver;
   });
