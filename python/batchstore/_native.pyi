@@ -150,6 +150,16 @@ def sum_rows(source: object, source_indices: object, target: object, target_indi
 def start_lookups(
     client: Client, requests: Sequence[_Request], timeout: float | None, is_blocking: bool, /
 ) -> Operation: ...
+def start_array_lookups(
+    client: Client,
+    elements: list[Any],
+    arrays_module: object,
+    table_type: type,
+    find_native_table: Callable[[Any], Table | None],
+    timeout: float | None,
+    is_blocking: bool,
+    /,
+) -> tuple[Operation, list[Any]] | None: ...
 def run_writes(client: Client, requests: Sequence[_Request], timeout: float | None, /) -> None: ...
 def enqueue_writes(client: Client, requests: Sequence[_Request], timeout: float | None, /) -> Operation: ...
 def run_compare_and_set(

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from batchstore import _native
+from batchstore import _arrays, _native
 from batchstore._arguments import (
     PathLike,
     check_iterable,
@@ -220,6 +220,9 @@ class Client(Connection):
 
     def get_many(self, lookups: Iterable[Lookup], *, timeout: float | None = None) -> list[Array]:
         """Looks up rows of several tables of this client in one call, and returns one result per lookup."""
+        lookups = list(check_iterable("lookups", lookups))
+        if started := self._start_array_lookups(lookups, timeout, is_blocking=True):
+            return started[1]
         _, outputs = self._start_lookups(lookups, timeout, is_blocking=True)
         return [output.get_rows() for output in outputs]
 
@@ -228,6 +231,8 @@ class Client(Connection):
     ) -> Future[list[Array]]:
         """Starts get_many in the background."""
         lookups = list(check_iterable("lookups", lookups))
+        if started := self._start_array_lookups(lookups, timeout, is_blocking=False):
+            return Future(started[0], started[1].copy)
         operation, outputs = self._start_lookups(lookups, timeout, is_blocking=False)
         has_out = any(Lookup(*lookup).out is not None for lookup in lookups)
         return Future(operation, lambda: [output.get_rows() for output in outputs], has_out=has_out)
@@ -261,13 +266,22 @@ class Client(Connection):
             handles.record_queued_write(operation, {each.observed_id for each in requests})
         return Future(operation, lambda: None)
 
+    def _start_array_lookups(
+        self, lookups: list[Lookup], timeout: float | None, *, is_blocking: bool
+    ) -> tuple[_native.Operation, list[Array]] | None:
+        """Returns None unless all `lookups` are pairs of an opened table and a vector of int64."""
+        handles = self._get_handles()
+        return _native.start_array_lookups(
+            handles.client, lookups, _arrays, Table, handles.tables.get, convert_timeout(timeout), is_blocking
+        )
+
     def _start_lookups(
-        self, lookups: Iterable[Lookup], timeout: float | None, *, is_blocking: bool
+        self, lookups: list[Lookup], timeout: float | None, *, is_blocking: bool
     ) -> tuple[_native.Operation, list[Output]]:
         handles = self._get_handles()
         find_native_table = handles.tables.get
         requests, outputs = [], []
-        for lookup in check_iterable("lookups", lookups):  # A call may have thousands, so this loop is tuned.
+        for lookup in lookups:  # A call may have thousands, so this loop is tuned.
             if not isinstance(lookup, tuple) or len(lookup) not in (2, 3, 4):
                 raise ArgumentTypeError(
                     "each element of lookups must be a tuple (table, ids[, out[, uses_cache]])"

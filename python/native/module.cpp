@@ -243,6 +243,8 @@ void bind_operation(nb::module_& module) {
   const auto nullable = nb::arg().none();
   // Not methods of Client, because torch.compile drops the instance when it calls a bound method of nanobind.
   module.def("start_lookups", &BufferedOperation::start_lookups, required, required, nullable, required)
+      .def("start_array_lookups", &BufferedOperation::start_array_lookups, required, required, required,
+           required, required, nullable, required)
       .def("run_writes", &BufferedOperation::run_writes, required, required, nullable)
       .def("run_compare_and_set", &BufferedOperation::run_compare_and_set, required, required, required,
            nullable)

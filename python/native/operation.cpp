@@ -1,7 +1,10 @@
 #include "operation.h"
 
+#include <nanobind/stl/unique_ptr.h>
+
 #include "client/api/row_calls.h"
 #include "common/check.h"
+#include "numpy_arrays.h"
 
 namespace batchstore::python {
 
@@ -86,9 +89,46 @@ BufferedOperation::Pointer BufferedOperation::start_lookups(const Client& client
          result->retain_buffer<std::byte>(request[kValuesField]),
          result->retain_buffer<uint64_t>(request[kVersionsField]), nb::cast<bool>(request[kUsesCacheField])});
   }
-  result->operation_ = client.get_many_async(lookups, result->make_options(timeout));
-  if (is_blocking) result->wait(std::nullopt);
+  result->submit_lookups(lookups, timeout, is_blocking);
   return result;
+}
+
+nb::object BufferedOperation::start_array_lookups(const Client& client, const nb::list& elements,
+                                                  nb::handle arrays_module, nb::handle table_type,
+                                                  const nb::callable& find_native_table, Timeout timeout,
+                                                  bool is_blocking) {
+  auto result = std::make_unique<BufferedOperation>(client);
+  NumpyArrays arrays(arrays_module);
+  std::vector<TableLookup> lookups;
+  std::vector<size_t> id_counts;
+  lookups.reserve(elements.size());
+  nb::list outputs;
+  for (const nb::handle element : elements) {
+    if (!PyTuple_CheckExact(element.ptr()) || PyTuple_Size(element.ptr()) != 2) return nb::none();
+    const std::optional<size_t> id_count =
+        arrays.append_ids(PyTuple_GetItem(element.ptr(), kIdsField), result->id_copies_);
+    if (!id_count) return nb::none();
+    const nb::handle python_table = PyTuple_GetItem(element.ptr(), kTableField);
+    if (!python_table.type().is(table_type)) return nb::none();
+    const nb::object handle = find_native_table(python_table);
+    if (handle.is_none()) return nb::none();
+    const auto& table = nb::cast<const Table&>(handle);
+    const nb::object rows = arrays.allocate_rows(*id_count, table.get_info().options);
+    outputs.append(rows);
+    lookups.push_back({table, {}, result->retain_buffer<std::byte>(rows)});
+    id_counts.push_back(*id_count);
+  }
+  std::span<const int64_t> ids = result->id_copies_;
+  for (size_t index = 0; index < lookups.size(); ++index)
+    lookups[index].ids = std::exchange(ids, ids.subspan(id_counts[index])).first(id_counts[index]);
+  result->submit_lookups(lookups, timeout, is_blocking);
+  return nb::make_tuple(nb::cast(std::move(result)), outputs);
+}
+
+void BufferedOperation::submit_lookups(std::span<const TableLookup> lookups, Timeout timeout,
+                                       bool is_blocking) {
+  operation_ = client_.get_many_async(lookups, make_options(timeout));
+  if (is_blocking) wait(std::nullopt);
 }
 
 void BufferedOperation::run_writes(const Client& client, const nb::list& requests, Timeout timeout) {

@@ -37,6 +37,13 @@ class BufferedOperation {
   // A blocking call waits before it returns to Python, where an exception could leave it running.
   static Pointer start_lookups(const Client& client, const nanobind::list& requests, Timeout timeout,
                                bool is_blocking);
+  // Like start_lookups for the elements of Client.get_many, without Python's cost per table. Returns the
+  // operation and a list of new arrays. Returns None unless each element is a pair of a `table_type` for
+  // which `find_native_table` returns a handle, and a contiguous NumPy vector of int64.
+  static nanobind::object start_array_lookups(const Client& client, const nanobind::list& elements,
+                                              nanobind::handle arrays_module, nanobind::handle table_type,
+                                              const nanobind::callable& find_native_table, Timeout timeout,
+                                              bool is_blocking);
   static void run_writes(const Client& client, const nanobind::list& requests, Timeout timeout);
   static void run_compare_and_set(const Client& client, const nanobind::tuple& request,
                                   uint64_t expected_version, Timeout timeout);
@@ -65,11 +72,13 @@ class BufferedOperation {
     if (object.is_none()) return {};
     return buffers_.emplace_front(object, !std::is_const_v<T>).template get_span<T>();
   }
+  void submit_lookups(std::span<const TableLookup> lookups, Timeout timeout, bool is_blocking);
   TableWrite retain_write(nanobind::handle request);
   std::vector<TableWrite> retain_writes(const nanobind::list& requests);
 
   Client client_;  // Keeps the client connected.
   std::forward_list<Buffer> buffers_;
+  std::vector<int64_t> id_copies_;
   std::shared_ptr<CompletionSignal> completion_signal_ = std::make_shared<CompletionSignal>();
   std::optional<Operation> operation_;
 };

@@ -30,6 +30,25 @@ def test_one_call_serves_tables_of_different_shapes(client, create_table):
     assert client.get_many([]) == client.write_many([]) == []
 
 
+@pytest.mark.parametrize("last_ids", [np.array([3, 1]), np.array([3, 0, 1])[::2], np.array([3, 1], ">i8")])
+def test_vectors_of_ids_are_copied_and_get_arrays_of_their_own(client, create_table, last_ids):
+    first, second = create_table(), create_table(dim=2, dtype="float16")
+    first.put([1, 3], [[1] * 4, [3] * 4])
+    second.put([1, 3], [[5, 6], [7, 8]])
+    ids = np.array([1, 3])
+    lookups = [(first, ids), (second, ids), (first, ids[:0]), (first, ids[1:]), (second, last_ids)]
+    expected_results = [table.get(table_ids) for table, table_ids in lookups]
+    blocking_results = client.get_many(iter(lookups))
+    future = client.prefetch_many(lookups)
+    ids[:] = -1
+    for results in (blocking_results, future.result()):
+        for rows, expected in zip(results, expected_results, strict=True):
+            np.testing.assert_array_equal(rows, expected, strict=True)
+            assert rows.flags.owndata
+    with pytest.raises(batchstore.InvalidArgumentError, match="id -1 at index 0"):
+        client.get_many(lookups)
+
+
 def test_a_lookup_of_many_tables_returns_the_rows_of_each(client, create_table):
     generator = np.random.default_rng(1)
     tables = [create_table(dim=dim) for dim in (1, 4, 300, 4, 2048)]

@@ -223,9 +223,9 @@ void LookupDispatcher::cancel_call(CallId call) {
     return lookup->on_complete({ErrorCode::kCancelled, "the call was cancelled"});
   }
   if (lookup->core_call != 0) return engine_.core->cancel_call(lookup->core_call);
-  for (size_t index = 0; index < lookup->shares.size(); ++index) {
-    slots_[lookup->shares[index].slot_index].thread->post_job(
-        [lookup, index](ClientCore& core, Runtime&) { core.cancel_call(lookup->shares[index].call); });
+  for (const Share& share : lookup->shares) {
+    slots_[share.slot_index].thread->post_job(
+        [lookup, &share](ClientCore& core, Runtime&) { core.cancel_call(share.call); });
   }
 }
 
