@@ -95,8 +95,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
-    // A client whose replies are lost closes its connection.
-    if (announcer_.remove_connection(connection) && is_leader()) leader_->request_mtu_check();
+    announcer_.remove_connection(connection);
     if (!server && operations_) operations_->handle_disconnect(connection);
     if (!server && leader_) leader_->handle_client_disconnect(connection);
     if (!server) return;
@@ -122,7 +121,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
           if (reply.server != server) return false;
           links_.record_probe_reply(server, reply);
           if (is_leader() && !links_.get_link(server).has_diverged) leader_->handle_probe_reply(reply);
-          if (!leader_ && reply.has_leader_closed) standby_.handle_leader_closure();
+          if (!leader_) standby_.handle_probe_reply(server, reply);
           return true;
         });
       default:
@@ -132,9 +131,10 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   bool dispatch_client_frame(ConnectionId connection, Bytes frame) {
     announcer_.observe_frame(connection, frame);
-    // The end of a connection does not arrive if it waits behind a lost request.
-    if (ViewRequest request; is_leader() && decode_message(frame, request) && request.follows_silence)
-      leader_->request_mtu_check();
+    if (ViewRequest request; !leader_ && decode_message(frame, request) && request.is_leader_late)
+      standby_.handle_late_leader();
+    if (get_message_type(frame) == MessageType::kLeaderProbe)
+      return dispatch_message<LeaderProbe>(frame, [&](auto& probe) { answer_probe(connection, probe); });
     if (get_message_type(frame) == MessageType::kStatusRequest) {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }
@@ -168,6 +168,13 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
            redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
            dispatch_message<DrainRequest>(
                frame, [&](auto&) { context_.send(connection, DrainReply{ReplyCode::kNotLeader}); });
+  }
+
+  // The probe does not wait behind requests, since a successor would get as many.
+  void answer_probe(ConnectionId connection, const LeaderProbe& probe) {
+    environment_.network.prioritize_connection(connection);
+    context_.send(connection,
+                  LeaderProbeReply{.request_time = probe.stamp.send_time, .padding = probe.padding});
   }
 
   void handle_progress_request(ConnectionId connection, const ProgressRequest& request) {

@@ -31,7 +31,9 @@ struct ViewProposal {
   // By position: the connection on which the server had answered, or 0. Only these are fenced. A server that
   // restarts may have lost the newest term, and a deposed leader must not begin a session with it.
   std::vector<ConnectionId> connections;
-  uint64_t previous_leader_id = 0;  // Set in the first view of a term.
+  // These are set in the first view of a term.
+  uint64_t previous_leader_id = 0;
+  uint8_t backoff_level = 0;
 };
 
 // Also raises the members' required stamps to the recorded ones.

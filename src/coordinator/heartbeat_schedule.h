@@ -10,6 +10,13 @@ namespace batchstore {
 // The leader contacts one of any so many consecutive servers in every interval, so a standby samples as many.
 inline constexpr uint64_t kMaxHeartbeatStride = 4;
 
+// Heartbeats leave in slices, evenly over the interval, so that planning never waits for hundreds of system
+// calls.
+constexpr size_t count_heartbeat_slices(size_t server_count) {
+  constexpr size_t kServersPerSlice = 12;
+  return (server_count + kServersPerSlice - 1) / kServersPerSlice;
+}
+
 // Nothing waits for the detection of a failure while a group is idle, so its servers take turns. Every call
 // starts with a request to the leader, which ends the idle state.
 class HeartbeatSchedule {

@@ -6,8 +6,6 @@
 namespace batchstore {
 namespace {
 
-// Heartbeats leave in slices, so that planning never waits for hundreds of system calls.
-constexpr size_t kServersPerSlice = 12;
 constexpr uint64_t kTicksPerCatalogRefresh = 4;
 constexpr uint64_t kTicksPerViewCheck = 100;
 constexpr Position kUnskippedPositionCount = 5;
@@ -22,8 +20,9 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
       event_timer_(context.environment.runtime.create_timer([this] { apply_events(); })),
       group_(context.environment.layout, context.environment.config, first_view.view, context.get_time()),
       writer_(context, first_view.view, revision, *event_timer_),
-      slice_count_((context.links.get_servers().size() + kServersPerSlice - 1) / kServersPerSlice),
-      slice_time_(context.get_time()) {
+      slice_count_(count_heartbeat_slices(context.links.get_servers().size())),
+      slice_time_(context.get_time()),
+      takeover_timeout_(context.get_timing(), first_view.backoff_level, context.get_time()) {
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
   context.environment.log_stamps.set_leader_id(first_view.view.leader_id);
   group_.previous_leader_id = first_view.previous_leader_id;
@@ -67,7 +66,7 @@ void Leader::run_slice() {
   const Duration now = context_.get_time();
   if (handover_deadline_ && now >= *handover_deadline_) return step_down();
   const Duration interval = context_.get_timing().heartbeat_interval;
-  own_pauses_.record_delay(now - slice_time_);
+  takeover_timeout_.record_pause(now - slice_time_);
   if (now - slice_time_ > interval) {
     context_.links.discount_pause(now - slice_time_);
     slice_time_ = now;
@@ -92,7 +91,7 @@ void Leader::run_slice() {
 
 // Each step uses the results of the earlier ones.
 void Leader::run_tick(uint64_t tick) {
-  own_pauses_.decay_peak();
+  takeover_timeout_.decay_pauses();
   monitor_.update_failed_members();
   group_.lagging = monitor_.get_lagging();
   group_.advance_watermarks(context_.get_time());
@@ -321,12 +320,15 @@ void Leader::contact_server(ServerId server) {
 }
 
 LeaderStamp Leader::make_leader_stamp() const {
-  const Timing& timing = context_.get_timing();
-  const bool has_mtu_fault = health_ == LeaderHealth::kHealthy && mtu_monitor_.loses_large_packets();
-  return {
-      group_.view.term, has_mtu_fault ? LeaderHealth::kBlocked : health_, context_.get_time(),
-      compute_timeout_margin(own_pauses_.get_peak(), timing.get_takeover_timeout(), timing.eviction_timeout),
-      plans_.get_grant_end()};
+  const Duration now = context_.get_time();
+  const bool is_recovering = group_.phase != LeaderPhase::kOpen || group_.recovery.has_closed_rows();
+  const bool stays_busy = schedule_.get_stride(now + 2 * context_.get_timing().heartbeat_interval) == 1;
+  return {group_.view.term,
+          health_,
+          now,
+          takeover_timeout_.get_delay(now, is_recovering, stays_busy),
+          plans_.get_grant_end(),
+          context_.environment.index};
 }
 
 void Leader::send_heartbeats(const PositionSet& positions) {

@@ -4,9 +4,9 @@
 #include "coordinator/commit_service.h"
 #include "coordinator/heartbeat_schedule.h"
 #include "coordinator/member_monitor.h"
-#include "coordinator/mtu_monitor.h"
 #include "coordinator/plan_dispatcher.h"
 #include "coordinator/stable_index_recorder.h"
+#include "coordinator/takeover_timeout.h"
 #include "coordinator/token_meter.h"
 #include "coordinator/view_writer.h"
 
@@ -24,7 +24,6 @@ class Leader {
   void handle_probe_reply(const LeaderProbeReply& reply);
   // Call whenever the server's link may have closed.
   void end_closed_session(ServerId server);
-  void request_mtu_check() { mtu_monitor_.request_check(); }
   void handle_client_disconnect(ConnectionId connection) { dispatcher_.remove_connection(connection); }
 
   bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
@@ -78,7 +77,6 @@ class Leader {
   ViewWriter writer_;
   StableIndexRecorder stable_index_recorder_{context_, group_};
   MemberMonitor monitor_{context_, group_};
-  MtuMonitor mtu_monitor_{context_};
   MembershipPolicy policy_{group_};
   WitnessLinks witnesses_{context_, group_.view.term, make_witness_handlers()};
   TermConfirmer confirmer_{context_, group_, witnesses_};
@@ -90,7 +88,7 @@ class Leader {
   size_t slice_count_;
   uint64_t slice_index_ = 0;
   Duration slice_time_{};
-  PeakDelay own_pauses_;  // How late slice_timer_ has fired.
+  TakeoverTimeout takeover_timeout_;
   std::optional<Duration> handover_deadline_;
   uint64_t drain_sequence_ = group_.view.leader_id;
   SnapshotReaper snapshot_reaper_;

@@ -22,8 +22,7 @@ class LeaderAnnouncer {
     if (request.topology_hash != topology_.get_hash() || request.group != topology_.get_sender_group())
       topology_.send_to(network_, connection);
   }
-  // Returns whether `connection` was subscribed.
-  bool remove_connection(ConnectionId connection) { return subscribers_.erase(connection) != 0; }
+  void remove_connection(ConnectionId connection) { subscribers_.erase(connection); }
 
   void announce_term(Epoch term) const {
     for (const ConnectionId connection : subscribers_)

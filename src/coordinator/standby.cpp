@@ -4,7 +4,9 @@
 
 #include "common/check.h"
 #include "config/cluster_layout.h"
+#include "config/failure_domain.h"
 #include "coordinator/heartbeat_schedule.h"
+#include "coordinator/takeover_timeout.h"
 #include "metadata/stable_index.h"
 
 namespace batchstore {
@@ -24,11 +26,22 @@ Standby::Standby(const CoordinatorContext& context, ClusterConfig& config,
   const auto rank = std::ranges::count(std::span(coordinators).first(context.environment.index),
                                        context.get_group(), &NodeConfig::group);
   rank_delay_ = rank * context.get_timing().heartbeat_interval / 2;
-  is_only_standby_ = std::ranges::count(coordinators, context.get_group(), &NodeConfig::group) == 2;
+  coordinator_count_ = std::ranges::count(coordinators, context.get_group(), &NodeConfig::group);
 }
 
 Duration Standby::get_campaign_delay() const {
-  return is_only_standby_ && find_newest_link().probe_reply.leader_stamp.term != 0 ? Duration{} : rank_delay_;
+  return coordinator_count_ == 2 && get_newest_stamp().term != 0 ? Duration{} : rank_delay_;
+}
+
+void Standby::handle_probe_reply(ServerId server, const LeaderProbeReply& reply) {
+  if (reply.has_leader_closed) return handle_leader_closure();
+  if (reply.request_time != Duration::min())
+    return record_server_delay(server, context_.get_time() - reply.request_time);
+  if (!is_leader_suspected_ && timer_->is_set() && is_leader_overdue()) set_tick_time(context_.get_time());
+}
+
+void Standby::handle_late_leader() {
+  if (timer_->is_set()) prober_.record_report(get_newest_stamp());
 }
 
 void Standby::handle_leader_closure() {
@@ -37,7 +50,7 @@ void Standby::handle_leader_closure() {
   const Duration campaign_time = context_.get_time() + get_campaign_delay();
   // Counts the interval that rules out a pause of this machine as over.
   missing_since_ = campaign_time - context_.get_timing().heartbeat_interval;
-  timer_->set_deadline(campaign_time);
+  set_tick_time(campaign_time);
 }
 
 bool Standby::has_leader_closed() const {
@@ -49,37 +62,46 @@ void Standby::start_watching() {
   context_.links.set_lineage({});
   is_campaigning_ = false;
   missing_since_.reset();
+  checked_view_.reset();
   metadata_monitor_.reset_history();
-  mtu_monitor_.reset_history();
-  timer_->set_deadline({});
+  set_tick_time(context_.get_time());
 }
 
 void Standby::begin_shutdown() {
   timer_->cancel();
+  prober_.end_check();
   probe_servers(/*probes_all=*/true);
+}
+
+void Standby::set_tick_time(Duration time) {
+  tick_time_ = time;
+  timer_->set_deadline(time);
 }
 
 void Standby::run_tick() {
   const Duration now = context_.get_time();
-  const Duration interval = context_.get_timing().heartbeat_interval;
-  observe_term();
+  const Timing& timing = context_.get_timing();
+  load_.record_delay(std::min(now - tick_time_, timing.heartbeat_interval));
+  is_leader_suspected_ ? record_outstanding_probes() : load_.decay_peak();
   monitor_metadata_store();
   poll_read_budget();
-  // The newest sample is up to one interval old.
-  const bool is_suspicious =
-      get_leader_silence() > context_.get_timing().get_takeover_timeout() / 2 + interval ||
-      count_replies([&](const LeaderProbeReply& reply) { return is_successor_requested(reply); }) != 0;
-  timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
+  is_leader_suspected_ = is_leader_suspected();
+  Duration interval = timing.heartbeat_interval;
+  if (is_leader_suspected_)
+    interval =
+        (get_leader_silence() < timing.get_takeover_timeout() ? get_confirmation_time() : interval) / 2;
+  set_tick_time(now + interval);
   missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
   if (!missing_since_) {
     context_.status.metadata_error.clear();
     next_campaign_time_ = {};
   }
-  probe_servers(is_suspicious);
-  // After a pause of the whole machine, the leader's next heartbeat is on its way.
-  if (missing_since_ && now - *missing_since_ >= interval && !is_campaigning_ && now >= next_campaign_time_) {
+  probe_servers(is_leader_suspected_);
+  // While calls wait, the reads overlap the confirmation time, so that only the swap follows it.
+  if (missing_since_ && !is_campaigning_ && now >= next_campaign_time_ &&
+      (get_newest_stamp().term != 0 || is_leader_absence_confirmed()))
     read_view();
-  }
+  if (checked_view_) continue_campaign();
 }
 
 // A blocked leader still serves reads, which a successor cannot until its own view changes succeed.
@@ -89,7 +111,6 @@ void Standby::monitor_metadata_store() {
   };
   const bool is_leader_blocked = count_replies(is_blocked) != 0;
   is_leader_blocked ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
-  is_leader_blocked ? mtu_monitor_.request_check() : mtu_monitor_.reset_history();
 }
 
 // Servers refuse a coordinator that has missed `set-read-budget`.
@@ -118,12 +139,25 @@ bool Standby::adopt_read_budget(const GroupView& view) {
   return true;
 }
 
-void Standby::observe_term() {
-  Epoch term = 0;
+void Standby::record_server_delay(ServerId server, Duration delay) {
+  if (delay <= load_.get_peak()) return;
+  const auto get_host = [](const NodeConfig& node) { return get_domain_key(node, DomainLevel::kHost); };
+  const DomainKey host = get_host(config_.servers[server]);
+  const uint32_t leader = get_newest_stamp().coordinator;
+  if (leader < config_.coordinators.size() && host == get_host(config_.coordinators[leader]) &&
+      host != get_host(config_.coordinators[context_.environment.index]))
+    return;
+  load_.record_delay(std::min(delay, context_.get_timing().heartbeat_interval));
+}
+
+// A server that fell silent together with the leader may wait for the same core.
+void Standby::record_outstanding_probes() {
+  const Duration leader_silence = get_leader_silence();
   for (const ServerId server : context_.links.get_servers()) {
-    term = std::max(term, context_.links.get_link(server).probe_reply.term);
+    const ServerLink& link = context_.links.get_link(server);
+    const Duration silence = link.get_silence(context_.get_time());
+    if (link.has_replied && silence <= leader_silence) record_server_delay(server, silence);
   }
-  backoff_.record_term(term, context_.get_time());
 }
 
 void Standby::probe_servers(bool probes_all) {
@@ -156,8 +190,8 @@ size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> p
 bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
   return may_have_newer_addresses_ || reply.has_leader_closed ||
          reply.leader_stamp.health == LeaderHealth::kStopping ||
-         (reply.leader_stamp.health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable() &&
-          mtu_monitor_.delivers_large_packets());
+         (reply.leader_stamp.health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable()) ||
+         prober_.is_slow(reply.leader_stamp.term);
 }
 
 // Stamps are compared on the leader's clock, so a server that receives old messages late proves nothing.
@@ -175,15 +209,52 @@ Duration Standby::get_leader_silence() const {
   const LeaderProbeReply& reply = link.probe_reply;
   if (!link.has_replied || reply.leader_stamp.term == 0 || is_successor_requested(reply))
     return Duration::max();
-  return context_.get_time() - link.probe_reply_time + reply.leader_silence -
-         reply.leader_stamp.takeover_margin;
+  return context_.get_time() - link.probe_reply_time + reply.leader_silence;
+}
+
+Duration Standby::get_takeover_timeout() const {
+  const Timing& timing = context_.get_timing();
+  const TakeoverDelay& declared = get_newest_stamp().takeover;
+  return std::max(declared.timeout, declared.is_short(timing.get_takeover_timeout())
+                                        ? scale_takeover_timeout(timing, load_.get_peak())
+                                        : timing.get_takeover_timeout());
+}
+
+Duration Standby::get_confirmation_time() const {
+  const Timing& timing = context_.get_timing();
+  const Duration timeout = get_takeover_timeout();
+  return timeout < timing.get_takeover_timeout() ? std::min(timeout / 3, timing.heartbeat_interval)
+                                                 : timing.heartbeat_interval;
+}
+
+bool Standby::is_leader_overdue() const {
+  const Duration usual_timeout = context_.get_timing().get_takeover_timeout();
+  const auto is_overdue = [&](const LeaderProbeReply& reply) {
+    const TakeoverDelay& declared = reply.leader_stamp.takeover;
+    return declared.is_short(usual_timeout) && reply.leader_silence >= declared.timeout;
+  };
+  return count_replies(is_overdue) >= context_.get_majority() && get_takeover_timeout() < usual_timeout;
+}
+
+bool Standby::is_leader_suspected() const {
+  const Timing& timing = context_.get_timing();
+  // The newest sample is up to one interval old.
+  const Duration min_silence = std::max(get_takeover_timeout(), timing.get_takeover_timeout()) -
+                               timing.get_takeover_timeout() / 2 + timing.heartbeat_interval;
+  return get_leader_silence() > min_silence || is_leader_overdue() ||
+         count_replies([&](const LeaderProbeReply& reply) { return is_successor_requested(reply); }) != 0;
 }
 
 // A leader with a saturated link still reaches some server. One that reaches only a minority reports itself
 // as isolated, which counts as silence.
 bool Standby::is_leader_missing() const {
-  const Duration timeout = context_.get_timing().get_takeover_timeout() + get_campaign_delay() +
-                           backoff_.get_delay(context_.get_time());
+  const Timing& timing = context_.get_timing();
+  // In a small group, a healthy leader is silent for most of each interval.
+  const Duration slice_interval =
+      timing.heartbeat_interval / count_heartbeat_slices(context_.links.get_servers().size());
+  const Duration confirmation_time = get_confirmation_time();
+  const Duration timeout = get_takeover_timeout() + std::max(slice_interval - confirmation_time, Duration{}) +
+                           get_campaign_delay();
   const bool is_silent = get_leader_silence() >= timeout;
   const auto is_missing = [&](const LeaderProbeReply& reply) {
     return (is_silent && reply.leader_silence >= timeout) || is_successor_requested(reply);
@@ -251,9 +322,33 @@ void Standby::read_catalog(StoredValue<GroupView> stored) {
       result.Update(context_.catalog.check_descends_from(version, server));
     result.Update(context_.catalog.check_groups_known());
     if (!result.ok()) return abandon_campaign(result);
-    if (!is_leader_missing()) return abandon_campaign(absl::AbortedError("the group has a leader again"));
-    claim_view(std::move(stored));
+    checked_view_ = std::move(stored);
+    continue_campaign();
   });
+}
+
+bool Standby::is_leader_absence_confirmed() const {
+  Duration delay = get_confirmation_time();
+  // The coordinator that has just failed as the leader may fail again.
+  if (coordinator_count_ > 1 && get_newest_stamp().coordinator == context_.environment.index)
+    delay += context_.get_timing().get_takeover_timeout();
+  return missing_since_ && context_.get_time() - *missing_since_ >= delay;
+}
+
+void Standby::continue_campaign() {
+  if (!is_leader_missing()) return abandon_campaign(absl::AbortedError("the group has a leader again"));
+  if (!checked_view_ || !is_leader_absence_confirmed()) return;
+  StoredValue<GroupView> stored = *std::move(checked_view_);
+  checked_view_.reset();
+  claim_view(std::move(stored));
+}
+
+// The backoff protects healthy leaders, and one that has ended was not healthy.
+uint8_t Standby::choose_backoff_level() const {
+  const LeaderStamp& stamp = get_newest_stamp();
+  const bool has_ended = stamp.term == 0 || stamp.health == LeaderHealth::kStopping ||
+                         stamp.coordinator == context_.environment.index || has_leader_closed();
+  return stamp.takeover.backoff_level + (has_ended ? 0 : 1);
 }
 
 bool Standby::has_diverged(ServerId server, const GroupView& view) const {
@@ -350,6 +445,7 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   if (claims_.size() == kMaxClaimCount) claims_.erase(claims_.begin());
   claims_.push_back(make_proposal(context_, view));
   claims_.back().previous_leader_id = previous_leader_id;
+  claims_.back().backoff_level = choose_backoff_level();
   context_.environment.metadata.compare_and_swap(
       get_view_key(context_.get_group()), stored.revision, encode_metadata(claims_.back().view),
       [this](const absl::StatusOr<int64_t>& revision) {
@@ -360,10 +456,10 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
 void Standby::begin_term(ViewProposal proposal, int64_t revision) {
   claims_.clear();
   timer_->cancel();
+  prober_.end_check();
   may_have_newer_addresses_ = false;
   last_failure_ = absl::OkStatus();
   context_.status.metadata_error.clear();
-  backoff_.record_term(proposal.view.term, context_.get_time());
   context_.links.set_lineage(proposal.view.get_lineage());
   const GroupView& view = proposal.view;
   if (is_operation_group(config_, context_.get_group()) && !view.branches.empty() &&
@@ -380,6 +476,7 @@ void Standby::abandon_campaign(const absl::Status& cause) {
   if (std::exchange(last_failure_, cause) != cause)
     spdlog::warn("not taking over: {}", std::string(cause.message()));
   is_campaigning_ = false;
+  checked_view_.reset();
   // A competing standby gets time to fence the servers, whereas etcd may just be finishing an election.
   const Timing& timing = context_.get_timing();
   next_campaign_time_ = context_.get_time() + (absl::IsUnavailable(cause) ? timing.heartbeat_interval

@@ -7,7 +7,7 @@ namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, is_ready, leader_silence,
                            leader_stamp, has_leader_closed, disk_state, catalog_version, lineage, history_id,
-                           log_stamp, durable_stamp, keeps_dropped_snapshot, has_refused_catalog)
+                           log_stamp, durable_stamp, keeps_dropped_snapshot, has_refused_catalog, padding)
 
 BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows)
 

@@ -14,30 +14,44 @@ namespace batchstore {
 enum class LeaderHealth : uint8_t {
   kIsolated,  // It hears from no majority. Servers count such a message as silence.
   kHealthy,
-  kBlocked,   // Its etcd requests, large packets or witnesses fail. A standby should take over.
+  kBlocked,   // Its etcd requests or witnesses fail. A standby should take over.
   kStopping,  // It serves until a standby has taken over.
+};
+
+// How long the standbys must wait if the leader falls silent.
+struct TakeoverDelay {
+  static constexpr uint8_t kMaxBackoffLevel = 3;
+
+  // Returns whether `timeout` is below `usual_timeout`. Servers then report its expiry unrequested.
+  bool is_short(Duration usual_timeout) const { return timeout != Duration{} && timeout < usual_timeout; }
+
+  Duration timeout{};  // 0 stands for Timing::get_takeover_timeout.
+  uint8_t backoff_level = 0;
+  BATCHSTORE_FIELDS(timeout, backoff_level)
 };
 
 // Heads each heartbeat and probe. A server repeats the last one from a leader to the standbys.
 struct LeaderStamp {
   Epoch term = 0;  // 0 unless from a leader.
   LeaderHealth health = LeaderHealth::kIsolated;
-  Duration send_time{};        // On the sender's clock.
-  Duration takeover_margin{};  // Load has recently paused the leader, so standbys must wait this much longer.
-  Round grant_end = 0;         // The term has granted no read this round or a later one.
-  BATCHSTORE_FIELDS(term, health, send_time, takeover_margin, grant_end)
+  Duration send_time{};  // On the sender's clock.
+  TakeoverDelay takeover;
+  Round grant_end = 0;                // The term has granted no read this round or a later one.
+  uint32_t coordinator = UINT32_MAX;  // The sender's index in ClusterConfig::coordinators.
+  BATCHSTORE_FIELDS(term, health, send_time, takeover, grant_end, coordinator)
 };
 
 // Standbys ask whether the group has a leader. Leaders ask whether a server without a session is alive,
-// and servers whether they can reach it.
+// and servers whether they can reach it. Standbys also time the replies of a leader.
 struct LeaderProbe {
   static constexpr MessageType kType = MessageType::kLeaderProbe;
   LeaderStamp stamp;
-  BATCHSTORE_FIELDS(stamp)
+  std::string padding;  // The reply repeats it, so that it tests a path for large packets in both directions.
+  BATCHSTORE_FIELDS(stamp, padding)
 };
 
 // Also the reply to a Fence or Heartbeat that the server refuses, and sent to the standbys unrequested when
-// the leader's connection closes.
+// the leader's connection closes or its heartbeat is overdue.
 struct LeaderProbeReply {
   static constexpr MessageType kType = MessageType::kLeaderProbeReply;
   ServerId server = 0;
@@ -56,6 +70,7 @@ struct LeaderProbeReply {
   LogStamp durable_stamp = 0;           // As in MemberProgress.
   bool keeps_dropped_snapshot = false;  // For an unfinished restore.
   bool has_refused_catalog = false;     // That of leader_stamp's term, which does not descend from its own.
+  std::string padding;                  // The request's.
 };
 BATCHSTORE_DECLARE_PROTOBUF(LeaderProbeReply);
 

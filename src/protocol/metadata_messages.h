@@ -22,12 +22,17 @@ BATCHSTORE_DECLARE_PROTOBUF(ReplyHeader);
   return wire::consume_value(body, header.request_id) && wire::consume_value(body, header.code);
 }
 
+// A client that waits this long for a leader tells the standbys, at least once per interval while that
+// recurs.
+inline constexpr Duration kLateLeaderDelay = std::chrono::milliseconds(50);
+inline constexpr Duration kLateLeaderReportInterval = std::chrono::seconds(1);
+
 struct ViewRequest {
   static constexpr MessageType kType = MessageType::kViewRequest;
   uint64_t request_id = 0;
   uint64_t topology_hash = 0;  // Of the last Topology that the sender has for the group.
   GroupId group = 0;
-  bool follows_silence = false;  // The sender has closed its last connection, on which no reply came.
+  bool is_leader_late = false;  // A standby then checks the leader.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 

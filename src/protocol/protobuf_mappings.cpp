@@ -36,7 +36,7 @@ BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_ch
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, follows_silence)
+BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, is_leader_late)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_generation, group,
                            backlogged)

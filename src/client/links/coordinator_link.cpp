@@ -9,11 +9,11 @@ CoordinatorLink::CoordinatorLink(ClientContext& context, const NodeConfig& node,
     : peer(context.links, node, index, observer),
       probe{.topology_hash = context.topology.get_first_hash(), .group = node.group} {}
 
-bool CoordinatorLink::send_probe(Duration now) {
+bool CoordinatorLink::send_probe(Duration now, bool is_leader_late) {
   if (probe_time) peer.report_silence();
   if (probe_time || !peer.open()) return false;
   probe_time = now;
-  probe.follows_silence = absl::IsDeadlineExceeded(peer.get_last_error());
+  probe.is_leader_late = is_leader_late;
   peer.send(probe);
   return true;
 }

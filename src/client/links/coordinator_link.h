@@ -15,7 +15,7 @@ struct CoordinatorLink {
                   PeerLink::Observer& observer);
 
   // Returns false if a probe is unanswered or the connection is in its backoff.
-  bool send_probe(Duration now);
+  bool send_probe(Duration now, bool is_leader_late = false);
   bool is_denied() const { return absl::IsPermissionDenied(peer.get_last_error()); }
 
   PeerLink peer;

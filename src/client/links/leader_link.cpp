@@ -13,8 +13,10 @@
 namespace batchstore::client {
 namespace {
 
-// A silent leader has no successor before the default takeover timeout.
+// The default takeover timeout. A successor that is earlier announces itself.
 constexpr Duration kMinSilenceTimeout = std::chrono::milliseconds(150);
+// A new client waits this long too, so that its handshakes with the servers come first.
+constexpr Duration kSubscriptionInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -161,10 +163,37 @@ bool LeaderLink::is_leader_suspected(Duration min_silence) const {
           context_.runtime.get_time() - silence_start_ >= std::max(get_silence_timeout(), min_silence));
 }
 
-void LeaderLink::send_probe(CoordinatorLink& coordinator) {
+void LeaderLink::send_probe(CoordinatorLink& coordinator, bool is_leader_late) {
   const Duration now = context_.runtime.get_time();
   const bool was_awaiting_leader = is_awaiting_leader();
-  if (coordinator.send_probe(now) && !was_awaiting_leader) silence_start_ = now;
+  if (coordinator.send_probe(now, is_leader_late) && !was_awaiting_leader) silence_start_ = now;
+}
+
+void LeaderLink::probe_coordinators() {
+  const Duration late_time = context_.runtime.get_time() - get_silence_timeout();
+  const auto is_silent = [&](const auto& link) {
+    return link->probe_time.value_or(Duration::max()) <= late_time;
+  };
+  const bool is_leader_late =
+      leader_ != nullptr ? !is_leader_recovering_ : std::ranges::any_of(coordinators_, is_silent);
+  for (const auto& coordinator : coordinators_) send_probe(*coordinator, is_leader_late);
+}
+
+void LeaderLink::report_late_leader(Duration now) {
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kLateLeaderReportInterval;
+  for (const auto& coordinator : coordinators_) {
+    if (coordinator.get() != leader_) send_probe(*coordinator, /*is_leader_late=*/true);
+  }
+}
+
+// A successor announces itself only on a connection that has carried a probe.
+void LeaderLink::subscribe_to_standbys(Duration now) {
+  if (now - subscription_time_ < kSubscriptionInterval) return;
+  subscription_time_ = now;
+  for (const auto& coordinator : coordinators_) {
+    if (coordinator->peer.get_connection() == 0) send_probe(*coordinator);
+  }
 }
 
 void LeaderLink::schedule_check(Duration delay) {
@@ -182,7 +211,7 @@ void LeaderLink::run_check() {
   }
   if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
   if (is_leader_suspected()) {
-    for (const auto& coordinator : coordinators_) send_probe(*coordinator);
+    probe_coordinators();
     // A server has no need to search, since the coordinators connect to it.
     if (context_.is_gateway || context_.gateways != nullptr) locator_.continue_search();
   } else if (needs_view_) {
@@ -308,8 +337,12 @@ bool LeaderLink::handle_leader_plans(Bytes frame) {
 }
 
 bool LeaderLink::handle_plans(const PlanBatch& batch) {
-  if (const auto send_time = plans_->find_send_time(batch))
-    context_.reply_timeout.record_plan_latency(context_.runtime.get_time() - *send_time);
+  if (const auto send_time = plans_->find_send_time(batch)) {
+    const Duration now = context_.runtime.get_time();
+    context_.reply_timeout.record_plan_latency(now - *send_time);
+    if (is_direct())
+      now - *send_time > kLateLeaderDelay ? report_late_leader(now) : subscribe_to_standbys(now);
+  }
   return plans_->handle_batch(batch);
 }
 

@@ -10,7 +10,7 @@ namespace batchstore::client {
 
 // A leader that is silent or answers kRetry is suspected. It keeps its requests, since it may only be slow,
 // while every coordinator is probed with a ViewRequest. The requests move when another one answers as leader,
-// or announces its election.
+// or announces its election. The standbys also hear of late plans, since they replace a slow leader.
 //
 // Plan requests and view requests follow the group's PlanRoute. While that is a gateway, the coordinators are
 // contacted only for send_request.
@@ -83,7 +83,10 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   bool is_awaiting_leader() const;
   void watch_leader(Duration now);
   void record_reply_code(ReplyCode code);
-  void send_probe(CoordinatorLink& coordinator);
+  void send_probe(CoordinatorLink& coordinator, bool is_leader_late = false);
+  void probe_coordinators();
+  void report_late_leader(Duration now);
+  void subscribe_to_standbys(Duration now);
   void schedule_check(Duration delay);
   void run_check();
   void replace_leader(CoordinatorLink* leader);
@@ -117,6 +120,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   bool is_leader_required_ = false;    // Since require_leader found none, until its view.
   bool needs_view_ = false;
   Duration silence_start_{};
+  Duration next_report_time_{};
+  Duration subscription_time_ = context_.runtime.get_time();
   uint32_t probe_count_ = 0;  // Since the last view.
   uint64_t next_request_id_ = 1;
   absl::btree_map<uint64_t, ReplyHandler> requests_;

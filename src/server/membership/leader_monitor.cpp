@@ -10,6 +10,9 @@ void LeaderMonitor::record_leader_message(ConnectionId connection, const LeaderS
   leader_connection_ = connection;
   leader_stamp_ = stamp;
   has_leader_closed_ = false;
+  stamp.takeover.is_short(environment_.config.timing.get_takeover_timeout())
+      ? silence_timer_->set_deadline(leader_time_ + stamp.takeover.timeout)
+      : silence_timer_->cancel();
 }
 
 void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
@@ -17,10 +20,10 @@ void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& pro
   if (probe.stamp.term == 0) standby_connections_.insert(connection);
   if (probe.stamp.term >= replica_.get_state().get_view().term)
     record_leader_message(connection, probe.stamp);
-  send_probe_reply(connection, probe.stamp.send_time);
+  send_probe_reply(connection, probe.stamp.send_time, probe.padding);
 }
 
-void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_time) {
+void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_time, std::string padding) {
   const ReplicaState& state = replica_.get_state();
   const std::vector<Branch>& branches = state.get_view().branches;
   const Epoch branch_epoch = branches.empty() ? 0 : branches.back().first_epoch;
@@ -45,7 +48,8 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
                    .log_stamp = state.get_log_stamp(),
                    .durable_stamp = session_.has_checked_disk() ? replica_.get_durable_stamp() : LogStamp{},
                    .keeps_dropped_snapshot = state.keeps_dropped_snapshot(),
-                   .has_refused_catalog = has_refused_catalog});
+                   .has_refused_catalog = has_refused_catalog,
+                   .padding = std::move(padding)});
 }
 
 void LeaderMonitor::refuse_catalog(Epoch term) {
@@ -58,6 +62,10 @@ void LeaderMonitor::handle_disconnect(ConnectionId connection) {
   answered_connections_.erase(connection);
   if (connection != leader_connection_) return;
   has_leader_closed_ = true;
+  notify_standbys();
+}
+
+void LeaderMonitor::notify_standbys() {
   for (const ConnectionId standby : standby_connections_) send_probe_reply(standby);
 }
 

@@ -1,4 +1,5 @@
-// Tells the standbys when this server last heard from a leader, and when that leader's connection closes.
+// Tells the standbys when this server last heard from a leader, and when that leader's connection closes or
+// its heartbeat is overdue.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -15,11 +16,13 @@ class LeaderMonitor {
       : environment_(environment),
         replica_(replica),
         session_(session),
-        leader_time_(environment.runtime.get_time()) {}
+        leader_time_(environment.runtime.get_time()),
+        silence_timer_(environment.runtime.create_timer([this] { notify_standbys(); })) {}
 
   void record_leader_message(ConnectionId connection, const LeaderStamp& stamp);
   void handle_probe(ConnectionId connection, const LeaderProbe& probe);
-  void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min());
+  void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min(),
+                        std::string padding = {});
   void handle_disconnect(ConnectionId connection);
 
   // Tells the leader of `term`, whose catalog has diverged from this server's, that the server is not ready.
@@ -29,6 +32,8 @@ class LeaderMonitor {
   bool is_stopping() const { return is_stopping_; }
 
  private:
+  void notify_standbys();
+
   const ServerEnvironment& environment_;
   const Replica& replica_;
   const FollowerState& session_;
@@ -37,6 +42,7 @@ class LeaderMonitor {
   ConnectionId leader_connection_ = 0;
   LeaderStamp leader_stamp_;
   bool has_leader_closed_ = false;
+  std::unique_ptr<Timer> silence_timer_;
   absl::btree_set<ConnectionId> standby_connections_;
   absl::btree_set<ConnectionId> answered_connections_;  // Since the view has had `branch_epoch_`.
   Epoch branch_epoch_ = 0;

@@ -141,7 +141,9 @@ void Replicator::send_datagrams(Unit& unit) {
   const Buffer encoded =
       wire::encode(Prepare::kType, Prepare{context_.state.get_applied_index(), true, {unit.encoded_deltas}});
   const SplitFrame frame{encoded};
-  const Urgency urgency = unit.holders.size() >= kMinBatchedHolders ? Urgency::kBatched : Urgency::kImmediate;
+  // Lookups wait for a roll-forward.
+  const bool can_wait = unit.holders.size() >= kMinBatchedHolders && !unit.commit.is_roll_forward;
+  const Urgency urgency = can_wait ? Urgency::kBatched : Urgency::kImmediate;
   Network& network = context_.environment.network;
   const Duration now = context_.get_time();
   for (const Position holder : holders) {

@@ -109,7 +109,7 @@ TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   server.pause();
   const PendingCall read = start_read(list_first_rows(1000));
   // Lookups of different size classes have separate windows.
-  start_read(list_first_rows(200));
+  for (const size_t row_count : {50, 200}) start_read(list_first_rows(row_count));
   for (const size_t row_count : {50, 200, 1000}) start_read(list_first_rows(row_count), /*client=*/1);
   run_for(60ms);
   server.resume();

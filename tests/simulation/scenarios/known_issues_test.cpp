@@ -79,35 +79,5 @@ TEST_F(KnownIssue, AServerThatLacksCpuTimeIsNotEvicted) {
   run_for(2s);  // Its last events must not outlive `starvation`.
 }
 
-TEST_F(KnownIssue, RepeatedlyPausedLeadersAreReplacedWithinASecond) {
-  start_cluster({});
-  Duration outage{};
-  for (int count = 0; count < 4; ++count) {
-    CoordinatorNode* const leader = cluster_->find_leader(0);
-    const Duration start_time = cluster_->world.events.get_time();
-    leader->pause();
-    ASSERT_TRUE(can_read());
-    outage = cluster_->world.events.get_time() - start_time;
-    leader->resume();
-    run_for(500ms);
-  }
-  expect_failure(outage < 1s);
-}
-
-// As under a CPU quota, no pause reaches the standby's takeover timeout.
-TEST_F(KnownIssue, ALeaderWithFrequentShortPausesIsReplaced) {
-  start_cluster({});
-  CoordinatorNode* const leader = cluster_->find_leader(0);
-  for (int count = 0; count < 100 && cluster_->find_leader(0) == leader; ++count) {
-    leader->pause();
-    const auto read = start_read({kRow});
-    run_for(80ms);
-    leader->resume();
-    run_for(20ms);
-    ASSERT_EQ(wait_for_call(read), ErrorCode::kOk);
-  }
-  expect_failure(cluster_->find_leader(0) != leader);
-}
-
 }  // namespace
 }  // namespace batchstore::simulation

@@ -1,6 +1,4 @@
 // Large frames are lost, while heartbeats pass. Only a fault at the leader alone may change the leader.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
@@ -46,7 +44,6 @@ TEST_P(LeaderMtu, ALeaderWhoseLargePacketsAreLostIsReplacedOnce) {
   expect_constant_term();
 }
 
-// A client's disconnect waits behind its lost request, so the leader sees only the next connection.
 TEST_P(LeaderMtu, ALeaderIsAlsoReplacedIfBothDirectionsAreAffected) {
   run_for(5s);
   cluster_->world.links.get_options().stall_timeout = 60s;  // TCP's keepalive.
@@ -57,15 +54,18 @@ TEST_P(LeaderMtu, ALeaderIsAlsoReplacedIfBothDirectionsAreAffected) {
   EXPECT_NE(cluster_->find_leader(0)->get_name(), leader_name_);
 }
 
-// Expected to fail. See the README's known issues.
 TEST_P(LeaderMtu, ALeaderIsReplacedIfOnlyIncomingPacketsAreLost) {
   drop_large_frames([this](const FrameInfo& info) { return info.destination == leader_name_; });
-  const ErrorCode code = wait_for_call(start_read(make_id_range(0, 512), 0, 20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 512), 0, 2s)), ErrorCode::kOk);
 }
 
 TEST_P(LeaderMtu, AFaultAtEveryCoordinatorKeepsTheLeader) {
   drop_large_frames([](const FrameInfo& info) { return info.source.starts_with("coordinator"); });
+  expect_constant_term();
+}
+
+TEST_P(LeaderMtu, AnIncomingFaultAtEveryCoordinatorKeepsTheLeader) {
+  drop_large_frames([](const FrameInfo& info) { return info.destination.starts_with("coordinator"); });
   expect_constant_term();
 }
 

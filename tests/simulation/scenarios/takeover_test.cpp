@@ -83,6 +83,76 @@ TEST_F(Takeover, FromAPausedLeaderWaitsForNoLease) {
   leader->resume();
 }
 
+// The parameters are the code, and the fault's offset from the heartbeats in steps of 10 ms.
+class FastTakeover : public Takeover, public testing::WithParamInterface<std::tuple<const char*, int>> {
+ protected:
+  void SetUp() override {
+    start_cluster({.code = std::get<0>(GetParam())});
+    measure_slowest_read(4s + std::get<1>(GetParam()) * 10ms);
+    leader_ = cluster_->find_leader(0);
+  }
+
+  // Pauses the leader and `others`, which resume `delay` earlier. Returns whether the term has survived.
+  bool pause_leader_with(const std::vector<Node*>& others, Duration duration, Duration delay = {}) {
+    const Epoch term = cluster_->get_view(0).term;
+    leader_->pause();
+    std::ranges::for_each(others, &Node::pause);
+    run_for(duration - delay);
+    std::ranges::for_each(others, &Node::resume);
+    run_for(delay);
+    leader_->resume();
+    run_for(300ms);
+    return cluster_->get_view(0).term == term;
+  }
+
+  CoordinatorNode* leader_ = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(, FastTakeover,
+                         testing::Combine(testing::Values("replica3", "simplex7,simplex7"),
+                                          testing::Range(0, 5)));
+
+TEST_P(FastTakeover, FromAPausedLeaderStallsLookupsForLessThan150Ms) {
+  leader_->pause();
+  EXPECT_LT(measure_slowest_read(1s), 150ms);
+  leader_->resume();
+}
+
+TEST_P(FastTakeover, FromALeaderThatIsCutOffStallsLookupsForLessThan150Ms) {
+  cluster_->world.links.isolate_host(leader_->get_name());
+  EXPECT_LT(measure_slowest_read(1s), 150ms);
+}
+
+TEST_P(FastTakeover, IsAnnouncedToAClientThatHasNotSearchedForALeader) {
+  for (int count = 0; count < 4; ++count) cluster_->add_client({.cache_bytes = 0});
+  for (int count = 0; count < 30; ++count, run_for(50ms)) {
+    for (size_t client = 2; client < cluster_->clients.size(); ++client) read_row(kRow, client);
+  }
+  leader_->pause();
+  run_for(200ms);
+  for (size_t client = 2; client < cluster_->clients.size(); ++client) {
+    const PendingCall read = start_read({kRow}, client);
+    run_for(20ms);
+    EXPECT_TRUE(read->has_value());
+  }
+  leader_->resume();
+}
+
+TEST_P(FastTakeover, IsNotCausedByAPauseOfTheWholeMachine) {
+  std::vector<Node*> others{&cluster_->coordinators[leader_ == &cluster_->coordinators[0] ? 1 : 0]};
+  for (ServerNode& server : cluster_->servers) others.push_back(&server);
+  EXPECT_TRUE(pause_leader_with(others, 500ms, /*delay=*/40ms));
+}
+
+TEST_P(FastTakeover, IsRevokedByAServerThatPausesWithTheLeader) {
+  EXPECT_TRUE(pause_leader_with({&cluster_->servers[2]}, 140ms));
+}
+
+TEST_P(FastTakeover, IsRevokedByAnEarlierPauseOfTheLeader) {
+  ASSERT_TRUE(pause_leader_with({}, 55ms));
+  ASSERT_TRUE(pause_leader_with({}, 65ms));
+  EXPECT_TRUE(pause_leader_with({}, 140ms));
+}
+
 TEST_F(Takeover, ByTheOnlyStandbyIsNotStaggered) {
   start_cluster({});
   for (int count = 0; count < 2; ++count, run_for(1s)) {
@@ -92,6 +162,23 @@ TEST_F(Takeover, ByTheOnlyStandbyIsNotStaggered) {
     run_for(cluster_->config.timing.heartbeat_interval / 2);
     EXPECT_GT(cluster_->get_view(0).term, term);
     leader->start();
+  }
+}
+
+TEST_F(Takeover, RequiresTwiceTheSilenceEachTimeWhileNoTermFinishesItsRecovery) {
+  take_over_with_undecided_row();
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
+  for (const Duration timeout : {150ms, 450ms, 1050ms, 2250ms}) {
+    run_for(100ms);
+    CoordinatorNode* leader = cluster_->find_leader(0);
+    const Epoch term = cluster_->get_view(0).term;
+    const Duration start_time = cluster_->world.events.get_time();
+    leader->pause();
+    wait_until([&] { return cluster_->get_view(0).term != term; });
+    const Duration duration = cluster_->world.events.get_time() - start_time;
+    EXPECT_GT(duration, timeout);
+    EXPECT_LT(duration, timeout + 100ms);
+    leader->resume();
   }
 }
 
