@@ -151,6 +151,22 @@ bool MemberMonitor::has_mostly_free_disks() const {
   return short_count <= context_.get_parameters().fault_limit;
 }
 
+// A server that has adopted a later view has had another position, or has had this one back already.
+PositionSet MemberMonitor::find_returned_positions() const {
+  PositionSet returned;
+  for (Position position = 0; position < group_.view.members.size(); ++position) {
+    const Member& member = group_.view.members[position];
+    if (member.replacement_epoch == 0 || !context_.links.contains(member.replaced_server)) continue;
+    const LeaderProbeReply& reply = context_.links.get_link(member.replaced_server).probe_reply;
+    const LogStamp required_stamp =
+        context_.environment.log_stamps.get_stamp(member.replaced_server, group_.view.history_id);
+    if (reply.epoch != 0 && reply.epoch < member.replacement_epoch &&
+        reply.history_id == group_.view.history_id && reply.log_stamp >= required_stamp)
+      returned.insert(position);
+  }
+  return returned;
+}
+
 MembershipInput MemberMonitor::make_membership_input() const {
   absl::flat_hash_map<ServerId, const MemberSession*> sessions;
   for (Position position = 0; position < group_.sessions.size(); ++position) {
@@ -162,6 +178,7 @@ MembershipInput MemberMonitor::make_membership_input() const {
                         .silent = failures_.silent,
                         .demoted = roles_.get_demoted(),
                         .obstructing = roles_.get_obstructing()};
+  input.returned = find_returned_positions();
   const bool has_space = has_mostly_free_disks();
   if (has_space) input.full_outliers = find_full_members();
   const absl::flat_hash_set<ServerId> cut_off_servers = partitions_.list_cut_off_servers();

@@ -41,6 +41,8 @@ class MemberMonitor {
   };
 
   bool has_mostly_free_disks() const;
+  // Returns MembershipInput::returned.
+  PositionSet find_returned_positions() const;
   std::vector<MemberDelay> measure_delays();
   bool is_ready(ServerId server, const MemberSession* session) const;
   void log_changes(const MemberFailures& previous, const PositionSet& partitioned) const;

@@ -16,7 +16,19 @@ Member make_joiner(const Member& previous, Epoch epoch) {
           .state = MemberState::kCatchingUp,
           .joined_epoch = epoch,
           .reachable_epoch = epoch,
-          .required_stamp = previous.required_stamp};
+          .required_stamp = previous.required_stamp,
+          .replacement_epoch = previous.replacement_epoch,
+          .replaced_server = previous.replaced_server};
+}
+
+// A chain of spares that have not finished their rebuilds replaces one server.
+void replace_server(GroupView& view, Position position, ServerId server) {
+  Member& member = view.members[position];
+  const bool is_first = member.replacement_epoch == 0;
+  member = {.server = server,
+            .replacement_epoch = is_first ? view.epoch : member.replacement_epoch,
+            .replaced_server = is_first ? member.server : member.replaced_server};
+  view.roster_epoch = view.epoch;
 }
 
 bool has_server(const GroupView& view, ServerId server) {
@@ -96,11 +108,14 @@ PositionSet MembershipPolicy::select_leaving_members(const GroupView& view,
   PositionSet leaving;
   for (const Position position : working) {
     const bool is_drained = std::ranges::binary_search(drained_, view.members[position].server);
-    if (!is_drained && !(input.full_outliers | input.obstructing).contains(position)) continue;
+    const bool has_successor = is_reclaimed(view, position, input);
+    if (!is_drained && !has_successor && !(input.full_outliers | input.obstructing).contains(position))
+      continue;
     const size_t remaining_count = working.size() - leaving.size() - 1;
     // The next view gives a drained member's position to a spare.
-    if (remaining_count > half || (remaining_count == half && is_drained &&
-                                   group_.phase == LeaderPhase::kOpen && !list_spares(view, input).empty()))
+    const bool has_spare =
+        is_drained && group_.phase == LeaderPhase::kOpen && !list_spares(view, input).empty();
+    if (remaining_count > half || (remaining_count == half && (has_successor || has_spare)))
       leaving.insert(position);
   }
   return leaving;
@@ -226,7 +241,19 @@ void MembershipPolicy::add_member(GroupView& view, Position position, const Memb
       return BATCHSTORE_PROBE("membership.promotion_awaits_holder");
     }
     member.state = MemberState::kInSync;
+    member.replacement_epoch = 0;
+    member.replaced_server = 0;
   }
+}
+
+// An earlier leader that is not deposed could still count the spare in its quorums.
+bool MembershipPolicy::is_reclaimed(const GroupView& view, Position position,
+                                    const MembershipInput& input) const {
+  const ServerId server = view.members[position].replaced_server;
+  return input.returned.contains(position) && view.members[position].replacement_epoch != 0 &&
+         group_.phase == LeaderPhase::kOpen && !has_server(view, server) &&
+         !has_server(group_.view, server) && may_return(server, input) &&
+         !std::ranges::binary_search(drained_, server);
 }
 
 std::vector<ServerId> MembershipPolicy::list_spares(const GroupView& view,
@@ -236,6 +263,9 @@ std::vector<ServerId> MembershipPolicy::list_spares(const GroupView& view,
     return has_server(view, server) || has_server(group_.view, server) || !may_return(server, input) ||
            std::ranges::binary_search(drained_, server);
   });
+  for (const Position position : input.returned) {
+    if (is_reclaimed(view, position, input)) std::erase(spares, view.members[position].replaced_server);
+  }
   return spares;
 }
 
@@ -266,7 +296,10 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
   Member& member = view.members[position];
   std::optional<Duration>& out_time = positions_[position].out_time;
   if (!out_time) out_time = input.now;
-  if (!may_return(member.server, input) || std::ranges::binary_search(drained_, member.server)) {
+  if (is_reclaimed(view, position, input)) {
+    BATCHSTORE_PROBE("membership.position_reclaimed");
+    replace_server(view, position, member.replaced_server);
+  } else if (!may_return(member.server, input) || std::ranges::binary_search(drained_, member.server)) {
     const bool is_due = std::ranges::binary_search(drained_, member.server) ||
                         input.now - *out_time >= group_.config.timing.replacement_delay;
     // An earlier leader that is not deposed could still count the old server in its quorums.
@@ -274,8 +307,7 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
     const std::vector<ServerId> spares = list_spares(view, input);
     if (spares.empty()) return;
     BATCHSTORE_PROBE("membership.spare_assigned");
-    member = {.server = choose_spare(view, position, spares)};
-    view.roster_epoch = view.epoch;
+    replace_server(view, position, choose_spare(view, position, spares));
   }
   member = make_joiner(member, view.epoch);
   out_time.reset();

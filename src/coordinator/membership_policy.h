@@ -14,6 +14,7 @@ struct MembershipInput {
       obstructing;  // Writes wait for them, although they answer. They are evicted if that is possible.
   PositionSet full_outliers;  // Their disks are full, unlike most. They are evicted if that is possible.
   PositionSet cut_off;        // Their link to an in-sync member has failed, so they are not promoted.
+  PositionSet returned;       // Their replaced servers have answered, with the stores that they had there.
   std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
   Epoch min_epoch = 0;                  // See get_min_epoch.
 };
@@ -43,8 +44,8 @@ class MembershipPolicy {
 
   void demote_old_disks(GroupView& view) const;
   void remove_members(GroupView& view, const MembershipInput& input);
-  // Returns the working members that are drained or have a full disk, except those that the group needs for
-  // its majority: a member that is out does not confirm the term.
+  // Returns the working members that are drained, reclaimed or have a full disk, except those that the group
+  // needs for its majority: a member that is out does not confirm the term.
   PositionSet select_leaving_members(const GroupView& view, const MembershipInput& input) const;
   PositionSet list_eviction_candidates(const GroupView& view, const MembershipInput& input) const;
   // Returns the first of `candidates` whose eviction keeps I1 with w = `skip_limit`, and the majority that
@@ -61,6 +62,9 @@ class MembershipPolicy {
   // Prefers the spare whose zone's loss would leave the highest residual distance, with `position` in it.
   // Then it prefers the host, and then the rack, that holds the fewest positions.
   ServerId choose_spare(const GroupView& view, Position position, const std::vector<ServerId>& spares) const;
+  // Returns whether the position's replaced server should get it back from a spare that has not rebuilt it
+  // yet.
+  bool is_reclaimed(const GroupView& view, Position position, const MembershipInput& input) const;
   void fill_position(GroupView& view, Position position, const MembershipInput& input);
   void update_lag_flag(Member& member, Position position, const MembershipInput& input);
 

@@ -15,6 +15,7 @@
 #include "protocol/row_list_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/topology.h"
+#include "protocol/transfer_messages.h"
 #include "protocol/witness_messages.h"
 #include "protocol/write_messages.h"
 
@@ -83,6 +84,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(RowListReply)
     BATCHSTORE_MESSAGE_CASE(DigestRequest)
     BATCHSTORE_MESSAGE_CASE(DigestReply)
+    BATCHSTORE_MESSAGE_CASE(TransferRequest)
+    BATCHSTORE_MESSAGE_CASE(TransferReply)
     BATCHSTORE_MESSAGE_CASE(DrainRequest)
     BATCHSTORE_MESSAGE_CASE(DrainReply)
     BATCHSTORE_MESSAGE_CASE(MetadataRequest)

@@ -44,7 +44,9 @@ Json convert_node(const NodeStatus& node) {
                  {"corrupt_symbols", server->corrupt_symbols},
                  {"symbols_repaired", server->symbols_repaired},
                  {"pending_repairs", server->pending_repairs},
-                 {"unscanned_buckets", server->unscanned_buckets}});
+                 {"unscanned_buckets", server->unscanned_buckets},
+                 {"catch_up_percent", server->catch_up_percent},
+                 {"max_catch_up_seconds", server->max_catch_up_seconds}});
   }
   return json;
 }

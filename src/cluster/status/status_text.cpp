@@ -60,6 +60,15 @@ std::string format_group_table(const ClusterConfig& config, const ClusterStatus&
   return format_table(rows);
 }
 
+std::string describe_catch_up(const ServerStatus& server) {
+  std::string text = fmt::format("{}% done, {} symbols repaired, {} pending", server.catch_up_percent,
+                                 server.symbols_repaired, server.pending_repairs);
+  const uint64_t seconds = server.max_catch_up_seconds;
+  if (seconds == 0) return text;
+  return fmt::format("{}; its guaranteed tokens finish it within {}:{:02}:{:02}", text, seconds / 3600,
+                     seconds / 60 % 60, seconds % 60);
+}
+
 std::string describe_node(const NodeStatus& node) {
   if (!node.reply.ok()) return std::string(node.reply.status().message());
   if (node.has_other_file)
@@ -75,8 +84,7 @@ std::string describe_node(const NodeStatus& node) {
   if (server->disk_state == DiskState::kLow)
     return fmt::format("its disk is low, with {} MiB left to write", server->disk_writable_bytes >> 20U);
   if (node.state != NodeState::kCatchingUp) return fmt::format("{} symbols served", server->symbols_served);
-  return fmt::format("{} symbols repaired, {} pending, {} buckets to compare", server->symbols_repaired,
-                     server->pending_repairs, server->unscanned_buckets);
+  return describe_catch_up(*server);
 }
 
 std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes) {

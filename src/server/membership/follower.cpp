@@ -76,6 +76,10 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
       return dispatch_message<DigestRequest>(frame, [&](auto& request) {
         return handle_digest_request(context_, replica_.get_store(), connection, request);
       });
+    case MessageType::kTransferRequest:
+      return dispatch_message<TransferRequest>(frame, [&](auto& request) {
+        return transfer_source_.handle_request(connection, std::move(request));
+      });
     case MessageType::kHistoryRequest:
       return dispatch_message<HistoryRequest>(
           frame, [&](auto& request) { history_query_.handle_request(connection, request); });
@@ -107,6 +111,8 @@ bool Follower::dispatch_peer_reply(Position peer, Bytes frame) {
                                       }) ||
          dispatch_message<HistoryReply>(frame,
                                         [&](auto& reply) { history_query_.handle_reply(peer, reply); }) ||
+         dispatch_message<TransferReply>(frame,
+                                         [&](auto& reply) { return transfers_.handle_reply(peer, reply); }) ||
          dispatch_message<DigestReply>(frame, [&](auto& reply) { comparison_.handle_reply(peer, reply); });
 }
 
@@ -157,8 +163,11 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
 
   const bool keeps_comparison =
       is_continuous && fence.catalog.generation == state.get_tables().get_catalog().generation;
-  repairer_.cancel_batches(
-      [&](TableId table) { return !keeps_session || changes_table(state, fence, table); });
+  const auto is_interrupted = [&](TableId table) {
+    return !keeps_session || changes_table(state, fence, table);
+  };
+  repairer_.cancel_batches(is_interrupted);
+  transfers_.cancel_transfers(is_interrupted);
   const bool has_new_catalog = fence.catalog.generation != state.get_tables().get_catalog().generation;
   replica_.adopt_view(fence.view, fence.catalog);
   if (has_new_catalog) repairer_.request_lost_symbols();
@@ -230,6 +239,7 @@ void Follower::handle_catalog_notice(const CatalogNotice& notice) {
 void Follower::leave_group(const Catalog& catalog) {
   session_.leave_group();
   repairer_.cancel_batches([](TableId) { return true; });
+  transfers_.cancel_transfers([](TableId) { return true; });
   replica_.adopt_catalog(catalog);
   repairer_.request_lost_symbols();
   catch_up_.start_epoch();
@@ -382,9 +392,8 @@ ServerStatus Follower::get_status() const {
   status.disk_capacity_bytes = space.capacity_bytes;
   status.disk_writable_bytes = space.writable_bytes;
   status.disk_state = replica_.get_disk_state();
-  status.pending_repairs = repairs_.count_pending_repairs();
   status.missing_symbols = repairer_.list_missing_symbols();
-  status.unscanned_buckets = catch_up_.count_unscanned_buckets();
+  catch_up_.fill_status(status);
   return status;
 }
 

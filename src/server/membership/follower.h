@@ -6,6 +6,7 @@
 #include "server/read/read_service.h"
 #include "server/repair/catch_up.h"
 #include "server/repair/scrubber.h"
+#include "server/repair/transfer_source.h"
 #include "server/write/delta_fetcher.h"
 #include "server/write/fold_worker.h"
 #include "server/write/primary.h"
@@ -24,7 +25,10 @@ class Follower {
                                         environment.network)),
         context_{environment, session_, replica.get_state()},
         links_(context_, {[this](Position peer, Bytes frame) { return dispatch_peer_reply(peer, frame); },
-                          [this](Position peer) { replicator_.handle_disconnect(peer); }}) {}
+                          [this](Position peer) {
+                            replicator_.handle_disconnect(peer);
+                            transfers_.handle_disconnect(peer);
+                          }}) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
   void handle_disconnect(ConnectionId connection);
@@ -80,7 +84,10 @@ class Follower {
   Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairs_};
   ImportReceiver imports_{context_, replica_};
   DigestComparison comparison_{context_, replica_, links_};
-  CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_, *peer_reader_};
+  TransferSource transfer_source_{context_, replica_.get_store(), gate_, symbols_, repairer_};
+  TransferQueue transfers_{context_, replica_, links_, repairs_, repairer_, snapshots_, status_};
+  CatchUp catch_up_{context_, replica_,  comparison_, transfers_,
+                    repairs_, repairer_, imports_,    *peer_reader_};
   PeerProber prober_{context_};
   LeaderMonitor monitor_{context_.environment, replica_, session_};
 };

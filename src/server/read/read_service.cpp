@@ -9,14 +9,6 @@ namespace {
 
 constexpr size_t kMaxRetainedItems = 65536;
 
-// Epoch 0 is that of no plan. Such a read asks for the stored symbol.
-bool is_restored_after(const GroupView& view, TableId table, Epoch epoch) {
-  return epoch != 0 && epoch < view.epoch &&
-         std::ranges::any_of(view.restore_cuts, [&](const RestoreCut& cut) {
-           return cut.table == table && cut.is_final && cut.end_epoch > epoch;
-         });
-}
-
 bool is_well_formed(const ReadRequest& request) {
   return request.items.size() + request.copy_items.size() <= kMaxPlanItems &&
          std::ranges::is_sorted(request.table_changes, {}, &TableChange::first_item) &&
@@ -55,7 +47,10 @@ ReplyCode ReadService::check_access(const Header& header, TableId table_id) cons
   const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
   if (table == nullptr) return context_.state.get_tables().get_missing_table_code(table_id);
   // The client would attribute a restored symbol to the plan's side of the restore.
-  if (is_restored_after(context_.state.get_view(), table_id, get_stamp_epoch(header.read_index)))
+  // Epoch 0 is that of no plan. Such a read asks for the stored symbol.
+  const Epoch plan_epoch = get_stamp_epoch(header.read_index);
+  if (plan_epoch != 0 && plan_epoch < context_.get_epoch() &&
+      context_.state.is_restored_after(table_id, plan_epoch))
     return ReplyCode::kRetry;
   return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
 }

@@ -33,6 +33,7 @@ void DigestComparison::start(const TableEntry& table, std::span<const uint64_t> 
   }
   digests_per_bucket_ = kind == DigestKind::kTags ? table.placement.get_bucket_stripes() : 1;
   if (kind != DigestKind::kUsedBuckets) result_.assign(buckets.size() * digests_per_bucket_, 0);
+  symbol_counts_.assign(kind == DigestKind::kBucketDigests ? buckets.size() : 0, 0);
   timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
   const Position own_position = context_.state.get_position();
   DigestRequest request{.request_id = request_id_,
@@ -119,9 +120,17 @@ void DigestComparison::handle_reply(Position peer, const DigestReply& reply) {
   const bool has_valid_size = kind_ == DigestKind::kUsedBuckets
                                   ? !reply.values.empty()
                                   : reply.values.size() == indexes->second.size() * digests_per_bucket_;
-  if (reply.code == ReplyCode::kOk && has_valid_size) return add_values(peer, reply.values);
-  awaited_ = {{peer, {}}};
-  finish();
+  if (reply.code != ReplyCode::kOk || !has_valid_size ||
+      reply.symbol_counts.size() != (kind_ == DigestKind::kBucketDigests ? reply.values.size() : 0)) {
+    awaited_ = {{peer, {}}};
+    return finish();
+  }
+  peer_symbol_count_ = reply.store_symbol_count;
+  for (size_t index = 0; index < reply.symbol_counts.size(); ++index) {
+    uint16_t& count = symbol_counts_[indexes->second[index]];
+    count = std::max(count, reply.symbol_counts[index]);
+  }
+  add_values(peer, reply.values);
 }
 
 void DigestComparison::add_values(Position source, std::span<const uint64_t> values) {

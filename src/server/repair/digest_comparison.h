@@ -31,6 +31,12 @@ class DigestComparison {
   // Returns whether the readable peers include a recovery set for each symbol of this server.
   bool has_recovery_sets() const;
 
+  // For each bucket of the last comparison with kBucketDigests, the most symbols that one of its peers
+  // stores.
+  std::span<const uint16_t> get_symbol_counts() const { return symbol_counts_; }
+  // Returns the symbol count of the peer that has answered last.
+  uint64_t get_peer_symbol_count() const { return peer_symbol_count_; }
+
   void handle_reply(Position peer, const DigestReply& reply);
 
  private:
@@ -50,6 +56,8 @@ class DigestComparison {
   size_t digests_per_bucket_ = 1;
   absl::btree_map<Position, std::vector<size_t>> awaited_;  // The bucket indexes asked of each server.
   std::vector<uint64_t> result_;
+  std::vector<uint16_t> symbol_counts_;
+  uint64_t peer_symbol_count_ = 0;
   PositionSet avoided_;  // Peers that failed a comparison.
   ResultCallback on_result_;
 };

@@ -27,11 +27,26 @@ void add_retained_deltas(const ServerContext& context, TableId table, uint64_t b
       });
 }
 
+// The stored symbol may be one that an unfinished restore has rolled back, if its snapshot has its own.
+void add_restored_stripes(const ServerContext& context, const SymbolStore& store, TableId table,
+                          uint64_t bucket, uint32_t bucket_stripes, std::span<uint64_t> digests) {
+  const StripeId first = bucket * bucket_stripes;
+  for (const RestoreCut& cut : context.state.get_unfinished_restores()) {
+    if (cut.table != table) continue;
+    for (std::optional<StripeId> stripe = store.find_next_symbol(cut.snapshot, first);
+         stripe && *stripe < first + bucket_stripes;
+         stripe = store.find_next_symbol(cut.snapshot, *stripe + 1)) {
+      BATCHSTORE_PROBE("catch_up.digest_during_restore");
+      digests[(*stripe - first) % digests.size()] = context.environment.runtime.generate_random();
+      if (digests.size() == 1) return;
+    }
+  }
+}
+
 bool can_answer(const ServerContext& context, const DigestRequest& request) {
   const TableEntry* table = context.state.get_tables().find_visible_table(request.table);
   return context.session.is_serving() && request.position == context.state.get_position() &&
          table != nullptr && context.state.is_table_complete(*table) &&
-         !context.state.has_unfinished_restore(request.table) &&
          context.state.get_applied_index() >= request.read_index;
 }
 
@@ -71,6 +86,8 @@ std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const
       digest = context.environment.runtime.generate_random();
     add_retained_deltas(context, request.table, bucket, table.placement.get_bucket_stripes(),
                         request.read_index, {&digest, 1});
+    add_restored_stripes(context, store, request.table, bucket, table.placement.get_bucket_stripes(),
+                         {&digest, 1});
   }
   return digests;
 }
@@ -99,6 +116,7 @@ void read_tags(const ServerContext& context, SymbolStore& store, const TableEntr
           output[offset] = context.environment.runtime.generate_random();
       }
       add_retained_deltas(context, id, bucket, bucket_stripes, read_index, output);
+      add_restored_stripes(context, store, id, bucket, bucket_stripes, output);
       if (--collection->remaining_count == 0) collection->on_tags(std::move(collection->tags));
     };
     store.read_bucket_tags(request.table, bucket, std::move(on_read));
@@ -124,6 +142,14 @@ void read_bucket_digests(const ServerContext& context, SymbolStore& store, const
                 digests[index / bucket_stripes] ^= tags[index];
               on_digests(std::move(digests));
             });
+}
+
+std::vector<uint16_t> count_bucket_symbols(const SymbolStore& store, const DigestRequest& request) {
+  std::vector<uint16_t> counts;
+  if (request.kind != DigestKind::kBucketDigests) return counts;
+  for (const uint64_t bucket : request.buckets)
+    counts.push_back(static_cast<uint16_t>(store.get_bucket_content(request.table, bucket).present.size()));
+  return counts;
 }
 
 bool is_well_formed(const ServerContext& context, const DigestRequest& request) {
@@ -164,9 +190,11 @@ bool handle_digest_request(const ServerContext& context, SymbolStore& store, Con
     return false;
   }
   compute_digests(context, store, request,
-                  [&context, connection, request, refusal](std::vector<uint64_t> values) {
-                    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(values)};
-                    context.send(connection, can_answer(context, request) ? reply : refusal);
+                  [&context, &store, connection, request, refusal](std::vector<uint64_t> values) {
+                    if (!can_answer(context, request)) return context.send(connection, refusal);
+                    context.send(connection,
+                                 DigestReply{request.request_id, ReplyCode::kOk, std::move(values),
+                                             count_bucket_symbols(store, request), store.get_symbol_count()});
                   });
   return true;
 }

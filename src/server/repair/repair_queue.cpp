@@ -19,6 +19,26 @@ bool RepairQueue::repeat_active_repair(StripeKey stripe) {
   return true;
 }
 
+bool RepairQueue::is_in_transfer(StripeKey stripe) const {
+  const auto next = transferred_stripes_.upper_bound(stripe);
+  if (next == transferred_stripes_.begin()) return false;
+  const auto& [first, stripes] = *std::prev(next);
+  return first.table == stripe.table && stripe.stripe - first.stripe < kMaxBucketStripes &&
+         stripes.contains(stripe.stripe - first.stripe);
+}
+
+void RepairQueue::end_transfer(StripeKey first, const StripeSet& stripes) {
+  if ((transferred_stripes_[first] -= stripes).empty()) transferred_stripes_.erase(first);
+}
+
+void RepairQueue::withdraw_repair(StripeKey stripe) {
+  const auto table = tables_.find(stripe.table);
+  if (table == tables_.end() || table->second.waiting.erase(stripe.stripe) == 0) return;
+  table->second.failed.erase(stripe.stripe);
+  outdated_stripes_.erase(stripe);
+  erase_table_if_idle(stripe.table);
+}
+
 void RepairQueue::add_waiting_stripe(StripeKey stripe) {
   tables_[stripe.table].waiting.insert(stripe.stripe);
   if (on_request) on_request();
@@ -74,7 +94,7 @@ std::vector<StripeId> RepairQueue::activate_stripes(TableId table, size_t max_co
   for (; !priority_order.empty() && 2 * stripes.size() < max_count; priority_order.pop_front()) {
     const StripeId first = priority_order.front();
     prioritized.erase(first);
-    if (!waiting.contains(first) || !active.insert(first).second) continue;
+    if (!waiting.contains(first) || is_in_transfer({table, first}) || !active.insert(first).second) continue;
     waiting.erase(first);
     stripes.push_back(first);
   }
@@ -82,7 +102,7 @@ std::vector<StripeId> RepairQueue::activate_stripes(TableId table, size_t max_co
   for (size_t count = waiting.size(); count > 0 && stripes.size() < max_count; --count) {
     if (stripe == waiting.end()) stripe = waiting.begin();
     next_stripe = *stripe + 1;
-    if (active.insert(*stripe).second) {
+    if (!is_in_transfer({table, *stripe}) && active.insert(*stripe).second) {
       stripes.push_back(*stripe);
       stripe = waiting.erase(stripe);
     } else {

@@ -30,12 +30,23 @@ class RepairQueue {
   // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
   bool is_repairing(StripeKey stripe) const {
     const auto table = tables_.find(stripe.table);
-    return table != tables_.end() && table->second.active.contains(stripe.stripe);
+    return (table != tables_.end() && table->second.active.contains(stripe.stripe)) || is_in_transfer(stripe);
   }
-  // Returns whether the stripe's last finished attempt has failed.
+  // Between these calls the stripes of the bucket that starts at `first` count as is_repairing, and are not
+  // activated. They must not be active.
+  void begin_transfer(StripeKey first, const StripeSet& stripes) { transferred_stripes_[first] |= stripes; }
+  void end_transfer(StripeKey first, const StripeSet& stripes);
+  // Returns whether a transfer of the stripe is queued or running.
+  bool awaits_transfer(StripeKey stripe) const {
+    return is_in_transfer(stripe) || (is_queued_for_transfer && is_queued_for_transfer(stripe));
+  }
+  // For a snapshot's symbol that was installed otherwise.
+  void withdraw_repair(StripeKey stripe);
+  // Returns whether the stripe's last finished attempt has failed. A transfer counts as that, since a request
+  // during it costs one decode, and no other attempt.
   bool has_failed(StripeKey stripe) const {
     const auto table = tables_.find(stripe.table);
-    return table != tables_.end() && table->second.failed.contains(stripe.stripe);
+    return (table != tables_.end() && table->second.failed.contains(stripe.stripe)) || is_in_transfer(stripe);
   }
   // Returns the lowest stripe at or after `first` whose repair is pending.
   std::optional<StripeId> find_pending_stripe(TableId table, StripeId first) const;
@@ -57,6 +68,7 @@ class RepairQueue {
   void set_stalled(TableId table, bool is_stalled);
 
   std::function<void()> on_request;
+  std::function<bool(StripeKey)> is_queued_for_transfer;
 
  private:
   struct TableRepairs {
@@ -69,12 +81,14 @@ class RepairQueue {
     bool is_stalled = false;
   };
 
+  bool is_in_transfer(StripeKey stripe) const;
   void add_waiting_stripe(StripeKey stripe);
   size_t count_repairs(bool includes_stalled) const;
   void erase_table_if_idle(TableId table);
 
   absl::btree_map<TableId, TableRepairs> tables_;
   absl::btree_set<StripeKey> outdated_stripes_;
+  absl::btree_map<StripeKey, StripeSet> transferred_stripes_;  // By the first stripe of their bucket.
   TableId selected_table_ = 0;
 };
 

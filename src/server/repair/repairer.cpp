@@ -162,7 +162,7 @@ void Repairer::install_decoded_symbol(Batch& batch, StripeId stripe, Bytes symbo
   }
   BATCHSTORE_PROBE("server.symbol_repaired");
   batch.remaining.erase(stripe);
-  newest_read_index_ = peer_reader_.get_commit_index(context_.get_group());
+  raise_newest_read_index(peer_reader_.get_commit_index(context_.get_group()));
   ++status_.symbols_repaired;
 }
 

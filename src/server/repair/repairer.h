@@ -22,6 +22,9 @@ class Repairer {
 
   // No symbol that this process has installed contains a later commit.
   CommitIndex get_newest_read_index() const { return newest_read_index_; }
+  void raise_newest_read_index(CommitIndex index) {
+    newest_read_index_ = std::max(newest_read_index_, index);
+  }
   // Queues the symbols that the store has marked as lost. Call after each new catalog.
   void request_lost_symbols();
   // Returns ServerStatus::missing_symbols.

@@ -349,7 +349,7 @@ void DeltaLedger::erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open
 
 void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const {
   if (first == last) return has_deltas(first) ? visit_stripe(first, visit) : void();
-  if (sorted_stripes_.empty()) {
+  if (sorted_stripes_.size() != stripes_.size()) {  // Iterating an empty map would scan its capacity.
     for (const auto& [stripe, deltas] : stripes_) sorted_stripes_.push_back(stripe);
     std::ranges::sort(sorted_stripes_);
   }

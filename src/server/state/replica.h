@@ -39,11 +39,11 @@ class Replica : private StoreObserver {
   void log_table_completion(TableId table);
   bool lacks_durable_table() const;
   bool has_caught_up(const TableEntry& table) const;
-  // Records that the current catch-up has requested the repairs of all outdated stripes below `end_stripe`.
+  // Records that the current catch-up has requested the transfers of all outdated stripes below `end_stripe`.
   // Its first calls must name all of its tables at once.
   void set_compared_stripes(TableId table, StripeId end_stripe);
-  // Returns whether the stripe's stored symbol and retained deltas have every commit, unless its repair is
-  // pending.
+  // Returns whether the stripe's stored symbol and retained deltas have every commit, unless its repair or
+  // transfer is pending.
   bool is_stripe_compared(const TableEntry& table, StripeId stripe) const;
   // Replaces a stored symbol, and retires the deltas that it contains. Only for SnapshotSymbols.
   // Returns false, with no effect, if its index page is unreadable.

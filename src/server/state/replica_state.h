@@ -73,6 +73,12 @@ class ReplicaState {
   bool has_unfinished_restore(TableId table) const {
     return std::ranges::count(unfinished_restores_, table, &RestoreCut::table) != 0;
   }
+  // Returns whether a restore has switched `table` to a snapshot since `epoch`.
+  bool is_restored_after(TableId table, Epoch epoch) const {
+    return std::ranges::any_of(view_.restore_cuts, [&](const RestoreCut& cut) {
+      return cut.table == table && cut.is_final && cut.end_epoch > epoch;
+    });
+  }
   // Returns whether an unfinished restore keeps the symbols of a snapshot that has been dropped.
   bool keeps_dropped_snapshot() const {
     return std::ranges::any_of(unfinished_restores_, [&](const RestoreCut& cut) {

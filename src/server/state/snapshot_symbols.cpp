@@ -35,7 +35,8 @@ SnapshotSymbols::Cuts SnapshotSymbols::list_sharing_cuts(const TableEntry& table
 Epoch SnapshotSymbols::get_complete_epoch(const TableEntry& table, StripeId stripe) const {
   const bool has_caught_up =
       replica_.has_caught_up(table) || (replica_.is_stripe_compared(table, stripe) &&
-                                        repairs_.find_pending_stripe(table.spec.id, stripe) != stripe);
+                                        repairs_.find_pending_stripe(table.spec.id, stripe) != stripe &&
+                                        !repairs_.awaits_transfer({table.spec.id, stripe}));
   return has_caught_up ? get_stamp_epoch(context_.state.get_applied_index()) : Epoch{};
 }
 
@@ -107,7 +108,12 @@ bool SnapshotSymbols::prepare_replacement(const TableEntry& table, StripeId stri
   return is_replaceable;
 }
 
-bool SnapshotSymbols::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+bool SnapshotSymbols::has_cuts(TableId table) const {
+  return std::ranges::count(context_.state.get_view().snapshot_cuts, table, &SnapshotCut::table) != 0 ||
+         context_.state.has_unfinished_restore(table);
+}
+
+void SnapshotSymbols::prepare_installation(const TableEntry& table, StripeId stripe, Bytes symbol) {
   const Epoch newest_epoch = get_newest_epoch(table, symbol);
   BATCHSTORE_CHECK(newest_epoch <= context_.get_epoch());  // S1: the view has every cut before it.
   for (const SnapshotCut& cut : list_sharing_cuts(table, stripe, newest_epoch)) {
@@ -116,6 +122,10 @@ bool SnapshotSymbols::install_symbol(const TableEntry& table, StripeId stripe, B
     repairs_.request_repair_unless_active({cut.snapshot, stripe});
   }
   record_rewrite({table.spec.id, stripe}, newest_epoch);
+}
+
+bool SnapshotSymbols::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  prepare_installation(table, stripe, symbol);
   if (replica_.write_symbol(table, stripe, symbol)) return true;
   repairs_.request_repair_unless_active({table.spec.id, stripe});
   return false;

@@ -37,8 +37,12 @@ class SnapshotSymbols {
   // Returns whether a repair may install `symbol`, given the result of preserve_symbol. Otherwise the stored
   // symbol may be the last copy of a snapshot's, and this requests the repair of that one first.
   bool prepare_replacement(const TableEntry& table, StripeId stripe, Bytes symbol, Epoch preserved_epoch);
-  // Replaces a stored symbol. A snapshot that shared it and cannot share `symbol` loses its symbol. Returns
-  // false, and requests a repair, if the index page is unreadable.
+  // Precedes the import of `symbol`. A snapshot that shared the stored symbol and cannot share that one loses
+  // its symbol. It has no effect unless the table has_cuts.
+  void prepare_installation(const TableEntry& table, StripeId stripe, Bytes symbol);
+  bool has_cuts(TableId table) const;
+  // Calls prepare_installation, and replaces the stored symbol. Returns false, and requests a repair, if the
+  // index page is unreadable.
   bool install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
   // Reads a symbol from this server's store, and installs it again. Calls `on_done`, never inline, with
   // whether both succeeded.

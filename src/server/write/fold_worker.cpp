@@ -169,7 +169,11 @@ FoldWorker::FoldResult FoldWorker::fold_symbol(const TableEntry& table, StripeKe
                                                                           : FoldResult::kPostponed;
   }
   BATCHSTORE_PROBE("server.fold_found_gap");
-  repairs_.request_repair(stripe);
+  // The catch-up finds a gap by itself, and its transfer costs less than a decode.
+  const bool is_left_to_catch_up =
+      !is_repairing && !lacks_space_for_rebuild(table) && !replica_.has_caught_up(table) &&
+      (!replica_.is_stripe_compared(table, stripe.stripe) || repairs_.awaits_transfer(stripe));
+  if (!is_left_to_catch_up) repairs_.request_repair(stripe);
   if (replica_.has_caught_up(table)) return FoldResult::kPostponed;
   discard_stable_deltas(table, stripe, stored);
   return FoldResult::kFinished;

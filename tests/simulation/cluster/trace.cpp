@@ -15,6 +15,7 @@
 #include "protocol/leader_messages.h"
 #include "protocol/plan_messages.h"
 #include "protocol/row_list_messages.h"
+#include "protocol/transfer_messages.h"
 #include "protocol/witness_messages.h"
 #include "protocol/write_messages.h"
 
@@ -131,6 +132,8 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(RowListReply);
   TRACE_TYPE(DigestRequest);
   TRACE_TYPE(DigestReply);
+  TRACE_TYPE(TransferRequest);
+  TRACE_TYPE(TransferReply);
   TRACE_TYPE(HistoryRequest);
   TRACE_TYPE(HistoryReply);
 #undef TRACE_TYPE

@@ -1,5 +1,6 @@
 // A change of the catalog is acknowledged only when every group has applied it.
 #include "simulation/scenarios/catalog_scenario.h"
+#include "simulation/scenarios/stored_symbols.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -47,8 +48,33 @@ TEST_F(CatalogChange, CancelsNoRepairOfAnotherTable) {
   ServerNode& server = cluster_->servers[get_plain_server(kRow)];
   server.crash();
   write_row(WriteKind::kPut, kRow);
-  intercept_frames(MessageType::kSymbolReply, FrameAction::kHold, server.get_name());
+  intercept_frames(MessageType::kTransferReply, FrameAction::kHold, server.get_name());
   server.start();
+  wait_for_interception();
+  ASSERT_TRUE(create_table("second").ok());
+  run_for(10ms);
+  EXPECT_GT(server.get_status().pending_repairs, 0);
+  EXPECT_EQ(get_probe_count("transfer.cancelled"), 0);
+}
+
+TEST_F(CatalogChange, CancelsNoDecodeOfAnotherTable) {
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  write_row(WriteKind::kPut, kRow);
+  run_for(20s);
+  server.crash();
+  server.start();  // Empties the log and the caches.
+  run_for(3s);
+  const StoredSymbols intact_symbols = read_stored_symbols(server.get_disk());
+  do {
+    ASSERT_TRUE(server.get_disk().flip_random_bit("symbols-"));
+  } while (read_stored_symbols(server.get_disk()) == intact_symbols);
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const bool is_decode =
+        info.destination == server.get_name() && get_message_type(info.frame) == MessageType::kSymbolReply;
+    intercepted_count_ += is_decode ? 1 : 0;
+    return is_decode ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  read_row(kRow, 1);
   wait_for_interception();
   ASSERT_TRUE(create_table("second").ok());
   run_for(10ms);

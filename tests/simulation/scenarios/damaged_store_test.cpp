@@ -7,6 +7,7 @@
 
 #include "placement/placement.h"
 #include "protocol/leader_messages.h"
+#include "simulation/scenarios/repair_blocker.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 #include "support/simulated_directory.h"
 
@@ -123,8 +124,7 @@ TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {
     SimulatedDisk& disk = server.get_disk();
     edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
     if (!has_space) disk.get_behavior().capacity_bytes = disk.get_allocated_bytes();
-    intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
-                     server.get_name());  // Stops the repairs.
+    cluster_->set_frame_hook(make_repair_blocker(server));
     server.start();
     wait_until([&] { return server.get_status().pending_repairs > 0; });
     run_for(3s);

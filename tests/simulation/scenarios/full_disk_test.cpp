@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "simulation/scenarios/repair_blocker.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -221,11 +222,38 @@ TEST_F(FullDisk, KeepsItsHeadroomFromTheRepairsOfATableThatIsNotRestored) {
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
   const TableSpec restored = source_;
   ServerNode& server = cluster_->servers[0];
+  run_for(20s);
+  const std::vector<std::string> earlier_names = server.get_disk().list_files("symbols-");
+  source_ = run_command(CreateTable{"large", {.row_count = 2400, .dimension = 1024}})->tables.back();
+  ASSERT_EQ(put_value(make_id_range(0, 2400), 1), ErrorCode::kOk);
+  restart_with_blocked_repairs(*cluster_, server, earlier_names);
+  ids_ = make_id_range(0, 2400);
+  read_values(source_);  // Finds the damage.
+  run_for(20s);
+  for (ServerNode& other : cluster_->servers)
+    other.get_disk().get_behavior().capacity_bytes = other.get_disk().get_allocated_bytes() + (100U << 10U);
+  run_for(5s);
+  cluster_->set_frame_hook(nullptr);
+  run_for(3s);
+  const uint64_t repaired_count = server.get_status().symbols_repaired;
+  ASSERT_GT(server.get_status().pending_repairs, 0);
+  source_ = restored;
+  restore_snapshot("checkpoint");
+  run_for(5s);
+  EXPECT_LE(server.get_status().symbols_repaired, repaired_count + restored.options.row_count);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
+TEST_F(FullDisk, KeepsItsHeadroomFromTheTransfersOfATableThatIsNotRestored) {
+  create_source({.row_count = 3, .dimension = 1});
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec restored = source_;
+  ServerNode& server = cluster_->servers[0];
   server.crash();
   source_ = run_command(CreateTable{"large", {.row_count = 2400, .dimension = 1024}})->tables.back();
   ASSERT_EQ(put_value(make_id_range(0, 2400), 1), ErrorCode::kOk);
-  intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
-                   server.get_name());  // Stops the repairs.
+  cluster_->set_frame_hook(make_repair_blocker(server));
   server.start();
   run_for(20s);
   for (ServerNode& other : cluster_->servers)

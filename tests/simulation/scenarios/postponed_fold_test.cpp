@@ -17,7 +17,7 @@ TEST_P(PostponedFold, IsRepeatedAtMostOncePerLagTimeout) {
   ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
   ASSERT_TRUE(cluster_->world.events.run_until([&] { return get_eviction_count() == 1; }, kCallTimeout));
   run_for(2s);
-  intercept_frames(MessageType::kReadRequest, FrameAction::kHold, server.get_name());
+  intercept_frames(MessageType::kTransferRequest, FrameAction::kHold, server.get_name());
   server.start();
   wait_for_interception();
   ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);

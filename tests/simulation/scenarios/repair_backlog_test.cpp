@@ -11,8 +11,9 @@ class RepairBacklog : public SnapshotScenario {
   // Lets server 0 compare digests, but decode no symbol.
   void block_decodes() {
     cluster_->set_frame_hook([&](const FrameInfo& info) {
+      const MessageType type = get_message_type(info.frame);
       const bool is_decode = info.source == cluster_->servers[0].get_name() &&
-                             get_message_type(info.frame) == MessageType::kReadRequest;
+                             (type == MessageType::kReadRequest || type == MessageType::kTransferRequest);
       return is_decode ? FrameAction::kReset : FrameAction::kDeliver;
     });
   }

@@ -1,6 +1,4 @@
 // A server that catches up while a table is restored faster than its peers copy the rows back.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -8,7 +6,6 @@ namespace {
 
 using RepeatedRestores = SnapshotScenario;
 
-// Expected to fail: a peer answers no digest request for a table while it has an unfinished restore.
 TEST_F(RepeatedRestores, LetAServerCatchUp) {
   start_cluster({.read_budget = 200});
   create_source({.row_count = 3000, .dimension = 4});
@@ -22,8 +19,8 @@ TEST_F(RepeatedRestores, LetAServerCatchUp) {
     restore_snapshot("checkpoint");
     cluster_->servers[0].start();
   }
-  const MemberState state = cluster_->get_view(0).members[0].state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, MemberState::kInSync), "MemberState::kInSync");
+  EXPECT_EQ(cluster_->get_view(0).members[0].state, MemberState::kInSync);
+  EXPECT_GT(get_probe_count("catch_up.digest_during_restore"), 0);
   EXPECT_TRUE(cluster_->wait_until_in_sync(120s));
 }
 

@@ -1,4 +1,5 @@
 // Trap: on a full disk only a restored table's repairs run, so its restore must wait for no others.
+#include "simulation/scenarios/repair_blocker.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -15,12 +16,13 @@ TEST_F(RestoreBesideRepairs, FreesItsDroppedSnapshotOnAFullDisk) {
   ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
   const TableSpec restored = source_;
   ServerNode& server = cluster_->servers[0];
-  server.crash();
-  source_ = run_command(CreateTable{"other", {.row_count = 30, .dimension = 1}})->tables.back();
-  ASSERT_EQ(put_value(make_id_range(0, 30), 1), ErrorCode::kOk);
+  run_for(20s);
+  const std::vector<std::string> earlier_names = server.get_disk().list_files("symbols-");
+  source_ = run_command(CreateTable{"other", {.row_count = 600, .dimension = 1}})->tables.back();
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  restart_with_blocked_repairs(*cluster_, server, earlier_names);
+  read_values(source_);  // Finds the damage.
   source_ = restored;
-  intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset, server.get_name());  // Stops repairs.
-  server.start();
   run_for(20s);
   for (ServerNode& other : cluster_->servers)
     other.get_disk().get_behavior().capacity_bytes = other.get_disk().get_allocated_bytes();

@@ -121,8 +121,8 @@ void FaultInjector::schedule_fault() {
     }
     using enum MessageType;
     trigger_type_ = random_.draw_element({kPrepare, kPrepareReply, kCommitRequest, kCommitReply, kWriteReply,
-                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanBatch,
-                                          kWitnessFence, kWitnessFenceReply});
+                                          kFence, kFenceReply, kDigestReply, kTransferRequest, kTransferReply,
+                                          kImportRequest, kPlanBatch, kWitnessFence, kWitnessFenceReply});
   });
 }
 

@@ -102,10 +102,10 @@ void FaultInjector::reset_connections() {
 void FaultInjector::hold_message_type() {
   using enum MessageType;
   const MessageType type = random_.draw_element(
-      {kPrepare,      kPrepareReply, kCommitRequest, kCommitReply,   kWriteRequest,
-       kWriteReply,   kFence,        kFenceReply,    kDigestRequest, kDigestReply,
-       kPlanBatch,    kReadRequest,  kSymbolReply,   kImportReply,   kCatalogRequest,
-       kCatalogReply, kDeltaReply,   kTermProbe,     kWitnessFence,  kWitnessFenceReply});
+      {kPrepare,    kPrepareReply, kCommitRequest, kCommitReply,      kWriteRequest,    kWriteReply,
+       kFence,      kFenceReply,   kDigestRequest, kDigestReply,      kTransferRequest, kTransferReply,
+       kPlanBatch,  kReadRequest,  kSymbolReply,   kImportReply,      kCatalogRequest,  kCatalogReply,
+       kDeltaReply, kTermProbe,    kWitnessFence,  kWitnessFenceReply});
   held_frames_.emplace(type, draw_node().get_name());
   cluster_.world.links.retry_held_frames();
   schedule_undo(fmt::format("hold frames of type {} at {}", static_cast<int>(type), held_frames_->second),
