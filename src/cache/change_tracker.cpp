@@ -41,12 +41,10 @@ void raise_word(SharedWord& word, uint64_t value) {
 // Returns 0 if `reply` is outside the generation of `view`.
 Stamp get_reply_stamp(const ChangeView& view, const PlanReply& reply) {
   const uint64_t offset = reply.cache_cursor - view.generation.first_cursor;
-  if (view.generation.change_log_id != reply.change_log_id || offset > UINT32_MAX) return 0;
+  if (view.generation.change_log_id != reply.change_log_id || offset > UINT32_MAX ||
+      reply.discard_cursor > view.generation.first_cursor)
+    return 0;
   return get_first_stamp(get_generation(view.head)) + offset;
-}
-
-bool lists_all_new_changes(const ChangeView& view, const PlanReply& reply) {
-  return get_reply_stamp(view, reply) != 0 && reply.cache_cursor <= view.get_cursor() + reply.changes.size();
 }
 
 }  // namespace
@@ -58,13 +56,14 @@ ChangeTracker::ChangeTracker(MutableBytes memory)
 
 ChangeView ChangeTracker::get_view(GroupId group) const {
   const Group& state = groups_[group];
-  // The read index is stored after the head and loaded before it, so it is never ahead.
+  // The read index is stored after the head and loaded before it, so it is never ahead. For the same reason,
+  // the gap's end is never behind.
   const uint32_t number = get_generation(state.head);
   const auto read_index = load_checked<CommitIndex>(state.read_index, number);
   const Stamp head = state.head;
   if (number == 0 || get_generation(head) != number) return {.group = group, .head = get_first_stamp(number)};
   return {group, head, load_checked<Generation>(state.generations[number % state.generations.size()], number),
-          read_index};
+          read_index, state.gap_end};
 }
 
 // Stamps of different groups are unrelated, so each group has its own range of slots.
@@ -77,7 +76,7 @@ ChangeTracker::Slots ChangeTracker::get_slots(const ChangeView& view, const RowK
           slots[first_row_slot + scale_hash(hash_row_key(key), slot_count - first_row_slot)]};
 }
 
-StampRange ChangeTracker::get_valid_stamps(const ChangeView& view, const RowKey& key) const {
+StampRange ChangeTracker::get_unchanged_stamps(const ChangeView& view, const RowKey& key) const {
   if (view.generation.change_log_id == 0) return {};
   const Slots slots = get_slots(view, key);
   return {std::max(std::min(slots.table.load(), slots.row.load()),
@@ -90,14 +89,13 @@ Stamp ChangeTracker::apply_reply(const ChangeView& request_view, const PlanReply
   ChangeView view = get_view(request_view.group);
   // A reply to a request from an earlier generation may be older than the present one, and must not end it.
   if (get_generation(view.head) == get_generation(request_view.head) &&
-      (!lists_all_new_changes(view, reply) || view.generation.group_count < group_count)) {
+      (get_reply_stamp(view, reply) == 0 || view.generation.group_count < group_count)) {
     start_generation(view, reply, group_count);
     view = get_view(view.group);
   }
-  // The unlisted changes may include a restore, and a generation has rows from only one side of that.
-  if (!lists_all_new_changes(view, reply)) return 0;
-  record_changes(view, reply);
-  return get_reply_stamp(view, reply);
+  const Stamp stamp = get_reply_stamp(view, reply);
+  if (stamp != 0) record_changes(view, reply);
+  return stamp;
 }
 
 void ChangeTracker::start_generation(const ChangeView& view, const PlanReply& reply, uint32_t group_count) {
@@ -124,13 +122,15 @@ void ChangeTracker::start_generation(const ChangeView& view, const PlanReply& re
 
 void ChangeTracker::record_changes(const ChangeView& view, const PlanReply& reply) {
   if (reply.cache_cursor < view.get_cursor()) return;
-  Stamp stamp = view.head;
-  for (const RowKey& key : std::span(reply.changes).last(reply.cache_cursor - view.get_cursor())) {
+  Group& state = groups_[view.group];
+  const size_t listed_count = std::min<size_t>(reply.cache_cursor - view.get_cursor(), reply.changes.size());
+  Stamp stamp = get_reply_stamp(view, reply) - listed_count;
+  if (stamp > view.head) raise_word(state.gap_end, stamp);
+  for (const RowKey& key : std::span(reply.changes).last(listed_count)) {
     const Slots slots = get_slots(view, key);
     raise_word(slots.table, ++stamp);
     raise_word(slots.row, stamp);
   }
-  Group& state = groups_[view.group];
   raise_word(state.head, stamp);
   if (reply.read_index > view.read_index)
     store_checked(state.read_index, reply.read_index, get_generation(stamp));

@@ -8,7 +8,7 @@
 
 namespace batchstore::cache {
 
-// A part of one leader's change log that the cache has followed without a gap.
+// A part of one leader's change log that contains no restore.
 struct Generation {
   uint64_t change_log_id = 0;  // 0 if the cache follows no log.
   uint64_t first_cursor = 0;
@@ -21,14 +21,15 @@ struct ChangeView {
   uint64_t get_cursor() const { return generation.first_cursor + static_cast<uint32_t>(head); }
 
   GroupId group = 0;
-  Stamp head = 0;  // Every change up to it is recorded.
+  Stamp head = 0;  // Every change from gap_end up to it is recorded.
   Generation generation;
   CommitIndex read_index{};  // At most the leader's commit index at `head`.
+  Stamp gap_end = 0;
 };
 
-// Each slot holds the highest stamp at which a row with its hash has changed. Slots and heads only increase,
-// so any process may apply any reply at any time, partly or repeatedly. A hash collision only causes a miss.
-// A change also raises a slot of its table, so that it cannot cause a miss in a table that is not written.
+// Each slot holds the highest stamp at which a row with its hash has changed. Slots, gaps and heads only
+// increase, so any process may apply any reply at any time, partly or repeatedly. A change also raises a slot
+// of its table, so that hash collisions do not affect a table that is not written.
 class ChangeTracker {
  public:
   static size_t get_memory_bytes(size_t slot_count) {
@@ -42,8 +43,9 @@ class ChangeTracker {
   [[gnu::always_inline]] void prefetch_row(const ChangeView& view, const RowKey& key) const {
     __builtin_prefetch(&get_slots(view, key).row);
   }
-  // Returns the stamps of the entries that are at least as new as the row was at view.head.
-  StampRange get_valid_stamps(const ChangeView& view, const RowKey& key) const;
+  // Returns the stamps of the entries that lack no recorded change. Those from view.gap_end on are at least
+  // as new as the row was at view.head.
+  StampRange get_unchanged_stamps(const ChangeView& view, const RowKey& key) const;
   // `reply` is kOk or kBusy, and answers a request from `request_view`. Returns its stamp, or 0 if it belongs
   // to no generation.
   Stamp apply_reply(const ChangeView& request_view, const PlanReply& reply, uint32_t group_count);
@@ -55,6 +57,7 @@ class ChangeTracker {
 
   struct alignas(kCacheLineBytes) Group {
     SharedWord head;
+    SharedWord gap_end;
     CheckedWords<CommitIndex> read_index;
     std::array<CheckedWords<Generation>, 7> generations;  // By number, modulo the size.
   };

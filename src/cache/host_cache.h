@@ -9,7 +9,7 @@ namespace batchstore::cache {
 
 // Part of the shared memory's name. It must change with the layout, or the meaning, of anything in that
 // memory.
-inline constexpr uint32_t kCacheFormatVersion = 2;
+inline constexpr uint32_t kCacheFormatVersion = 3;
 
 class HostCache {
  public:

@@ -108,7 +108,7 @@ std::optional<RowStore::IndexedEntry> RowStore::find_entry_at(size_t offset) con
   return entry && entry->header.offset == offset ? entry : std::nullopt;
 }
 
-std::optional<Version> RowStore::read_row(const RowKey& key, StampRange stamps, MutableBytes output) {
+std::optional<RowStore::Hit> RowStore::read_row(const RowKey& key, StampRange stamps, MutableBytes output) {
   const std::optional<IndexedEntry> entry = find_entry(key);
   if (!entry) return std::nullopt;
   // Also for an outdated entry, so that a hot row keeps its rank when it is updated.
@@ -121,7 +121,7 @@ std::optional<Version> RowStore::read_row(const RowKey& key, StampRange stamps, 
   std::memcpy(output.data(), &entries_[header.offset + sizeof header], output.size());
   if (hash_bytes(output) != header.content_hash) return std::nullopt;
   if (header.offset < main_ring_.offset) append_entry(main_ring_, header, output);
-  return header.version;
+  return Hit{header.version, header.stamp};
 }
 
 void RowStore::store_row(const RowKey& key, Stamp stamp, Version version, Bytes content) {

@@ -14,16 +14,20 @@ namespace batchstore::cache {
 // entry, so a reader trusts nothing but the checksums of its own copy. Every loop is bounded.
 class RowStore {
  public:
+  struct Hit {
+    Version version{};
+    Stamp stamp = 0;
+  };
+
   // `memory` is aligned to a cache line, has at least 1 KiB, and was zero before its first use.
   explicit RowStore(MutableBytes memory);
 
   [[gnu::always_inline]] void prefetch_row(const RowKey& key) const {
     __builtin_prefetch(&get_bucket(hash_row_key(key)));
   }
-  // Only a hint, since it does not check the content.
-  // Counts a use of the row. If its stamp is in `stamps`, copies it to `output` and returns its version.
-  // Otherwise `output` is unspecified.
-  std::optional<Version> read_row(const RowKey& key, StampRange stamps, MutableBytes output);
+  // Counts a use of the row. If its stamp is in `stamps`, copies it to `output`. Otherwise `output` is
+  // unspecified.
+  std::optional<Hit> read_row(const RowKey& key, StampRange stamps, MutableBytes output);
   // `content` is at least as new as the row was at `stamp`. May do nothing.
   void store_row(const RowKey& key, Stamp stamp, Version version, Bytes content);
 

@@ -61,7 +61,8 @@ std::unique_ptr<PlanTask> PlanDispatcher::allocate_task() {
 void PlanDispatcher::release_task(std::unique_ptr<PlanTask> task) {
   const PlanRequest& request = task->request;
   const size_t item_capacity = request.items.capacity() + request.cached_items.capacity() +
-                               request.tables.capacity() + task->body.capacity() / sizeof(PlanItem);
+                               request.cached_ages.capacity() + request.tables.capacity() +
+                               task->body.capacity() / sizeof(PlanItem);
   if (free_tasks_.size() * std::max(item_capacity, kMaxSmallLookupRows) < kMaxWaitingItems)
     free_tasks_.push_back(std::move(task));
 }
@@ -295,7 +296,8 @@ void PlanDispatcher::send_batch(Session& session, Round round, const PlanPositio
   output_.group = context_.get_group();
   output_.lost_ids = std::exchange(session.lost_ids, {});
   output_.confirmed_id = session.confirmed_id;
-  plans_.get_planner().get_state().changes.fill_batch(output_, session.listed_cursor, session.is_gateway);
+  plans_.get_planner().get_state().changes.fill_batch(output_, session.listed_cursor, session.is_gateway,
+                                                      context_.get_time());
   plans_.fill_context(round, position, reply_);
   output_.context = output_.change_log_id == 0 ? Bytes() : encode_plan_context(reply_, encoded_context_);
   context_.send(session.connection, output_);

@@ -150,6 +150,7 @@ void PlanService::fill_context(Round round, const PlanPosition& position, PlanRe
   reply.roster_epoch = state_.view->roster_epoch;
   reply.read_index = position.read_index;
   reply.cursor_lag = state_.changes.get_cursor() - position.change_cursor;
+  reply.discard_cursor = state_.changes.get_discard_cursor();
   reply.round = round;
   reply.readable = state_.positions.readable - state_.positions.slow;
 }

@@ -30,7 +30,10 @@ class Planner {
  public:
   explicit Planner(PlannerOptions options);
 
-  void apply_entry(const std::shared_ptr<const PlanLog::Entry>& entry) { state_.apply_entry(entry); }
+  void apply_entry(const std::shared_ptr<const PlanLog::Entry>& entry) {
+    state_.apply_entry(entry);
+    changes_.follow_log();
+  }
   const PlanState& get_state() const { return state_; }
   const ChangeService& get_changes() const { return changes_; }
 

@@ -43,7 +43,7 @@ void ClientSession::record_completion(uint64_t flight) {
 void ClientSession::close_batch(GroupId group, const ChangeLog& changes, Bytes context) {
   if (group >= listed_cursors_.size()) listed_cursors_.resize(group + 1);
   batch_.group = group;
-  changes.fill_batch(batch_, listed_cursors_[group], /*lists_whole_log=*/false);
+  changes.fill_batch(batch_, listed_cursors_[group], /*lists_whole_log=*/false, runtime_.get_time());
   batch_.context = batch_.change_log_id == 0 ? Bytes() : context;
   const size_t offset = held_bytes_.size();
   const size_t size = wire::get_encoded_size(PlanBatch::kType, batch_);

@@ -34,6 +34,7 @@ bool decode_plan_request(const EncodedPlanRequest& encoded, uint64_t request_id,
   Bytes input = encoded.body;
   return wire::consume_value(input, request) && request.tables.size() <= kMaxLookupTables &&
          consume_plan_items(input, request.tables.size(), request.cached_items) &&
+         (request.cached_ages.empty() || request.cached_ages.size() == request.cached_items.size()) &&
          consume_plan_items(input, request.tables.size(), request.items);
 }
 

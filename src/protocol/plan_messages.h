@@ -66,7 +66,8 @@ struct PlanBatch {
 
 // The fields of a PlanReply that all plans of a batch share, apart from the change log's.
 auto tie_plan_context(auto& plan) {
-  return std::tie(plan.term, plan.roster_epoch, plan.read_index, plan.cursor_lag, plan.round, plan.readable);
+  return std::tie(plan.term, plan.roster_epoch, plan.read_index, plan.cursor_lag, plan.discard_cursor,
+                  plan.round, plan.readable);
 }
 
 // These replace the content of `storage`, which the result aliases.

@@ -71,20 +71,22 @@ struct PlanRequest {
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
   uint64_t cache_id = 0;                   // Equal for the clients that share a cache.
-  // The position up to which the cache knows all changes, or zeros. cache_read_index may be of an earlier
-  // one.
+  // The position of the last reply that the cache has applied, or zeros. cache_read_index may be of an
+  // earlier one.
   uint64_t change_log_id = 0;
   uint64_t cache_cursor = 0;
   CommitIndex cache_read_index{};
   std::vector<PlanItem> cached_items;  // Rows that the client needs only if they have changed since then.
-  std::vector<PlanItem> items;         // A request with nothing to read is answered at once.
+  // Empty if all are 0, or by cached item: it may also lack this many changes before cache_cursor.
+  std::vector<uint32_t> cached_ages;
+  std::vector<PlanItem> items;  // A request with nothing to read is answered at once.
   std::vector<Position> excluded;
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   LookupProgress progress;
   BATCHSTORE_FIELDS(is_bulk, tables, is_background, progress, refusal_count, cache_id, change_log_id,
-                    cache_cursor, cache_read_index, excluded, allows_copies, excluded_servers)
+                    cache_cursor, cache_read_index, cached_ages, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {
@@ -129,7 +131,7 @@ constexpr uint64_t hash_row_key(const RowKey& key) {
   return mix_bits(key.stripe + mix_bits(uint64_t{key.table} << 32U | key.slot));
 }
 
-// PlanRequest::cached_items[item] may have changed between the request's cursor and its arrival.
+// PlanRequest::cached_items[item] may have changed between its cursor and the request's arrival.
 struct ChangedItem {
   uint32_t item = 0;
   bool is_shared = false;  // An earlier request with the same cache_id reads the row.
@@ -157,11 +159,12 @@ struct PlanReply {
   bool continues_change_log = false;
   uint64_t cache_cursor = 0;
   uint64_t cursor_lag = 0;  // The planned rows may lack this many of the last changes before cache_cursor.
+  uint64_t discard_cursor = 0;  // No cached row from before it is current, because of a restore.
   // Sorted by item. Those that are not shared are planned, as if they followed PlanRequest::items.
   std::vector<ChangedItem> changed_items;
   // The rows of the last changes.size() commits before cache_cursor, in order. It may omit those that an
-  // earlier reply on this connection listed, so a cache must apply every reply. If it does not reach back to
-  // the cache's cursor, or change_log_id differs, the client must drop this group's cached rows.
+  // earlier reply on this connection listed, so a cache must apply every reply. It need not reach back to
+  // the cache's cursor. If change_log_id differs, the client must drop this group's cached rows.
   std::vector<RowKey> changes;
   Round round = 0;  // The current round; a grant's round is round + round_offset.
   // Until the last read is expected to be served. That is before its round if it overtakes bulk reads, and

@@ -10,11 +10,24 @@ constexpr Duration kPollIntervalPerWaiter = std::chrono::nanoseconds(250);  // B
 constexpr int kPollsPerHedgeDelay = 8;
 constexpr Duration kMinClaimDuration = std::chrono::milliseconds(10);  // Outlasts a wait for a CPU.
 
+// While changes are not listed, a lookup awaits another's read whose plan is up to this many changes older.
+constexpr uint64_t kMaxAwaitedAge = 4096;
+
 // Returns the stamps of the generation of `stamp`, from `change_count` changes before it.
 cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
   if (stamp == 0) return {};
   return {stamp - std::min<uint64_t>(change_count, static_cast<uint32_t>(stamp)),
           cache::get_last_stamp(cache::get_generation(stamp))};
+}
+
+// Lists `item`, whose row is at least as new as at `stamp`, which is in the generation of view.head.
+void list_cached_item(const cache::ChangeView& view, const PlanItem& item, cache::Stamp stamp,
+                      PlanRequest& request) {
+  if (stamp < view.head || !request.cached_ages.empty()) {
+    request.cached_ages.resize(request.cached_items.size());
+    request.cached_ages.push_back(static_cast<uint32_t>(view.head - std::min(stamp, view.head)));
+  }
+  request.cached_items.push_back(item);
 }
 
 }  // namespace
@@ -46,10 +59,12 @@ Duration GroupCache::get_claim_duration(const ReadBatch& batch) {
   return std::max(kMinClaimDuration, 2 * batch.get_flow().get_hedge_delay());
 }
 
-bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
-  cached.version = cache_->rows.read_row(part.get_row_key(*cached.target), cached.stamps,
-                                         part.get_row_output(*cached.target));
-  return cached.version.has_value();
+std::optional<cache::Stamp> GroupCache::read_row(const ReadPart& part, CachedTarget& cached) {
+  const std::optional<cache::RowStore::Hit> hit = cache_->rows.read_row(
+      part.get_row_key(*cached.target), cached.stamps, part.get_row_output(*cached.target));
+  if (!hit) return std::nullopt;
+  cached.version = hit->version;
+  return hit->stamp;
 }
 
 void GroupCache::deliver_row(ReadPart& part, const CachedTarget& cached) {
@@ -65,11 +80,14 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
   request.cache_cursor = view.get_cursor();
   request.cache_read_index = view.read_index;
   request.cached_items.clear();
+  request.cached_ages.clear();
   if (!batch.get_options().uses_cache) return view;
 
   const ReadPart& part = batch.get_part();
   const Duration now = context_.runtime.get_time();
   const Duration expiry_time = now + get_claim_duration(batch);
+  const cache::Stamp first_stamp = cache::get_first_stamp(cache::get_generation(view.head));
+  const cache::Stamp min_awaited_stamp = get_stamps_since(view.head, kMaxAwaitedAge).first;
   const std::span<ReadAttempt> attempts = batch.get_attempts();
   for (size_t index = 0, prefetched_count = 0; index < attempts.size(); ++index) {
     for (; prefetched_count < std::min(index + kPrefetchDistance, attempts.size()); ++prefetched_count) {
@@ -80,15 +98,24 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
     if (!attempts[index].is_open) continue;
     ReadTarget& target = *attempts[index].target;
     const RowKey key = part.get_row_key(target);
-    const cache::StampRange stamps = cache_->changes.get_valid_stamps(view, key);
-    CachedTarget cached{&target, stamps, cache::make_claim_key(key, stamps.first)};
-    if (!try_read_row(part, cached)) {
+    const cache::StampRange unchanged = cache_->changes.get_unchanged_stamps(view, key);
+    const cache::Stamp min_current_stamp = std::max(unchanged.first, view.gap_end);
+    CachedTarget cached{
+        &target, {min_current_stamp, unchanged.last}, cache::make_claim_key(key, unchanged.first)};
+    // The leader knows whether an older entry has changed. It would expect a second request to await the
+    // first.
+    if (!target.is_changed) cached.stamps.first = std::min(min_current_stamp, first_stamp);
+    const std::optional<cache::Stamp> entry_stamp = read_row(part, cached);
+    if (!entry_stamp) {
+      cached.stamps.first = std::min(min_current_stamp, std::max(unchanged.first, min_awaited_stamp));
       if (cache_->claims.try_claim(cached.claim, now, expiry_time)) target.claim = cached.claim;
       if (target.claim != 0 || target.has_waited) continue;
     }
     batch.close_attempt(attempts[index]);
     batch.get_cached_targets().push_back(cached);
-    if (request.change_log_id != 0) request.cached_items.push_back(target.item);
+    if (request.change_log_id == 0) continue;
+    const cache::Stamp stamp = entry_stamp.value_or(cached.stamps.first);
+    list_cached_item(view, target.item, stamp >= min_current_stamp ? view.head : stamp, request);
   }
   return view;
 }
@@ -113,6 +140,7 @@ bool GroupCache::apply_changed_items(ReadBatch& batch, const PlanReply& reply) {
   }
   for (const ChangedItem& change : changes) {
     ReadTarget& target = *targets[change.item].target;
+    target.is_changed = true;
     const cache::StampRange stamps = get_stamps_since(batch.plan.stamp, reply.cache_cursor - change.cursor);
     const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
     if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
@@ -182,7 +210,7 @@ void GroupCache::poll_waiters() {
       // In this order, because the reader stores the row before it releases the claim.
       const bool is_expected =
           can_wait && (now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.claim, now));
-      if (try_read_row(part, waiter)) {
+      if (read_row(part, waiter)) {
         BATCHSTORE_PROBE("client.shared_read");
         deliver_row(part, waiter);
         return true;

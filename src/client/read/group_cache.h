@@ -7,8 +7,8 @@
 namespace batchstore::client {
 
 // A hit is copied to the caller's buffer before the plan request is sent. It is current up to the request's
-// cursor by the cache's own records, and from there until the request arrives by the leader's reply.
-// Without a cache, no method has any effect.
+// cursor by the cache's own records, or else up to its own stamp. The leader's reply covers the rest, until
+// the request arrives. Without a cache, no method has any effect.
 class GroupCache {
  public:
   // Called when targets stop waiting for another lookup's read, with those that did not get their row.
@@ -48,8 +48,9 @@ class GroupCache {
   // Returns for how long a read is awaited after its plan request, and again after its round.
   static Duration get_claim_duration(const ReadBatch& batch);
   static Duration get_poll_interval(const ReadPart& part);
-  // Copies the row to the caller's buffer and sets cached.version, or returns false.
-  bool try_read_row(const ReadPart& part, CachedTarget& cached);
+  // Copies the row to the caller's buffer, sets cached.version and returns the entry's stamp, or returns
+  // nothing.
+  std::optional<cache::Stamp> read_row(const ReadPart& part, CachedTarget& cached);
   void deliver_row(ReadPart& part, const CachedTarget& cached);
   void add_waiter(ReadPart& part, const CachedTarget& waiter);
   void poll_waiters();

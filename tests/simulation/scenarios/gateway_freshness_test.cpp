@@ -6,8 +6,8 @@ namespace {
 
 class GatewayFreshness : public GatewayScenario {
  protected:
-  void start_with_cached_row(uint32_t gateway_count = 1) {
-    start_gateways(gateway_count, 3);
+  void start_with_cached_row(uint32_t gateway_count = 1, const Limits& limits = {}) {
+    start_gateways(gateway_count, 3, /*read_budget=*/0, limits);
     row_ = find_row(0);
     other_row_ = find_row(0, row_ + 1);
     update_row();
@@ -106,6 +106,33 @@ TEST_F(GatewayFreshness, ADeposedLeadersPlanIsRevokedWithTheGateway) {
   EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
   EXPECT_EQ(get_last_value(), value);
   EXPECT_GT(get_probe_count("client.plan_revoked"), 0);
+}
+
+// More rows are written than the leader remembers exactly.
+TEST_F(GatewayFreshness, ACacheGetsNoListOfManyChangesAndKeepsOnlyItsUnchangedRows) {
+  start_with_cached_row(1, {.remembered_changes = 256});
+  std::vector<int64_t> ids{other_row_};
+  while (ids.size() < 40) ids.push_back(find_row(0, ids.back() + 1));
+  ASSERT_EQ(wait_for_call(start_read(ids)), ErrorCode::kOk);
+  size_t listed_count = 0;
+  set_hook([&](const FrameInfo& info) {
+    if (PlanBatch batch; info.destination == "client0" && decode_message(info.frame, batch))
+      listed_count += batch.changes.size();
+    return FrameAction::kDeliver;
+  });
+  const uint64_t value = update_row();
+  int64_t id = ids.back();
+  for (int batch = 0; batch < 8; ++batch) {
+    for (int count = 0; count < 50; ++count) write_row(WriteKind::kPut, id = find_row(0, id + 1), 1);
+    const uint64_t hit_count = get_hit_count();
+    ASSERT_EQ(wait_for_call(start_read(ids)), ErrorCode::kOk);
+    // The forgotten changes occupy 7% of the hash slots.
+    EXPECT_GE(get_hit_count() - hit_count, get_probe_count("leader.changes_forgotten") == 0 ? 40 : 32);
+  }
+  EXPECT_GT(get_probe_count("leader.changes_forgotten"), 0);
+  EXPECT_EQ(listed_count, 0);
+  EXPECT_EQ(read_row(row_).put, value);
+  set_hook(nullptr);
 }
 
 TEST_F(GatewayFreshness, ARestoreEmptiesTheCaches) {

@@ -10,8 +10,12 @@ namespace batchstore::simulation {
 class GatewayScenario : public CatalogScenario {
  protected:
   // Adds uncached clients until there are `client_count`, and lets each find its gateway.
-  void start_gateways(uint32_t gateway_count, size_t client_count, uint32_t read_budget = 0) {
-    start_cluster({.layout_server_count = 14, .read_budget = read_budget, .gateway_count = gateway_count},
+  void start_gateways(uint32_t gateway_count, size_t client_count, uint32_t read_budget = 0,
+                      const Limits& limits = {}) {
+    start_cluster({.layout_server_count = 14,
+                   .read_budget = read_budget,
+                   .limits = limits,
+                   .gateway_count = gateway_count},
                   {.cache_bytes = 1 << 20});
     cluster_->set_frame_hook([this](const FrameInfo& info) {
       if (PlanRequestBatch batch;

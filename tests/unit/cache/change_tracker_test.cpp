@@ -14,7 +14,8 @@ class ChangeTrackerTest : public ::testing::Test {
     return tracker_.apply_reply(tracker_.get_view(group), reply, group_count);
   }
   bool is_valid(const RowKey& key, Stamp stamp) const {
-    return tracker_.get_valid_stamps(tracker_.get_view(0), key).contains(stamp);
+    const ChangeView view = tracker_.get_view(0);
+    return tracker_.get_unchanged_stamps(view, key).contains(stamp) && stamp >= view.gap_end;
   }
 
   std::unique_ptr<SharedSegment> segment_ = create_private_memory(ChangeTracker::get_memory_bytes(1024));
@@ -45,6 +46,21 @@ TEST_F(ChangeTrackerTest, ContinuedLogKeepsTheUnchangedRows) {
   EXPECT_TRUE(is_valid(kOtherRow, first_stamp_));
   apply_reply({.change_log_id = 9, .continues_change_log = true, .cache_cursor = 100});
   EXPECT_FALSE(is_valid(kOtherRow, first_stamp_));
+}
+
+TEST_F(ChangeTrackerTest, UnlistedChangesKeepTheGenerationButValidateNoOlderRow) {
+  const Stamp stamp = apply_reply({.change_log_id = 7, .cache_cursor = 20, .changes = {kRow}});
+  EXPECT_EQ(stamp, first_stamp_ + 10);
+  EXPECT_FALSE(is_valid(kOtherRow, stamp - 2));
+  EXPECT_TRUE(is_valid(kOtherRow, stamp - 1));
+  EXPECT_FALSE(is_valid(kRow, stamp - 1));
+}
+
+TEST_F(ChangeTrackerTest, RestoreEndsTheGeneration) {
+  const PlanReply reply{.change_log_id = 7, .cache_cursor = 11, .discard_cursor = 11};
+  const Stamp stamp = apply_reply(reply);
+  EXPECT_NE(get_generation(stamp), get_generation(first_stamp_));
+  EXPECT_EQ(apply_reply(reply), stamp);
 }
 
 TEST_F(ChangeTrackerTest, ChangesOfAnotherGroupInvalidateNothing) {

@@ -56,9 +56,11 @@ class ModelClient {
     const RowKey key{random % (random % 3 == 0 ? 200 : 2 * kChangingRowCount)};
     const ChangeView view = cache_.changes.get_view(0);
     Buffer output = make_content(key, 0);
-    if (const auto version = cache_.rows.read_row(key, cache_.changes.get_valid_stamps(view, key), output)) {
+    StampRange stamps = cache_.changes.get_unchanged_stamps(view, key);
+    stamps.first = std::max(stamps.first, view.gap_end);
+    if (const auto hit = cache_.rows.read_row(key, stamps, output)) {
       ++hit_count;
-      return *version >= get_version(key, view.get_cursor()) && output == make_content(key, *version);
+      return hit->version >= get_version(key, view.get_cursor()) && output == make_content(key, hit->version);
     }
     PlanReply reply{.cache_cursor = leader_cursor_ += random >> 63U};
     reply.change_log_id = 1 + reply.cache_cursor / kChangesPerLeader;
@@ -66,6 +68,7 @@ class ModelClient {
          reply.change_log_id == view.generation.change_log_id && number <= reply.cache_cursor; ++number) {
       reply.changes.push_back({number % kChangingRowCount});
     }
+    if (reply.cache_cursor % kChangesPerGap == 0) reply.changes.clear();
     const Stamp stamp = cache_.changes.apply_reply(view, reply, 1);
     const Version version = get_version(key, reply.cache_cursor);
     if (stamp != 0) cache_.rows.store_row(key, stamp, version, make_content(key, version));
@@ -77,6 +80,7 @@ class ModelClient {
  private:
   static constexpr uint64_t kChangingRowCount = 8;
   static constexpr uint64_t kChangesPerLeader = 500;
+  static constexpr uint64_t kChangesPerGap = 97;
 
   static Version get_version(const RowKey& key, uint64_t cursor) {
     if (key.stripe >= kChangingRowCount || cursor < key.stripe) return 0;

@@ -13,10 +13,10 @@ class RowStoreTest : public ::testing::Test {
   bool access_row(StripeId stripe, size_t row_bytes = 64) {
     const Buffer expected(row_bytes, static_cast<std::byte>(stripe));
     Buffer output(row_bytes);
-    const std::optional<Version> version = store_.read_row({stripe}, {1, 1}, output);
-    if (!version) store_.store_row({stripe}, 1, stripe, expected);
-    EXPECT_TRUE(!version || (*version == stripe && output == expected));
-    return version.has_value();
+    const std::optional<RowStore::Hit> hit = store_.read_row({stripe}, {1, 1}, output);
+    if (!hit) store_.store_row({stripe}, 1, stripe, expected);
+    EXPECT_TRUE(!hit || (hit->version == stripe && output == expected));
+    return hit.has_value();
   }
 
   std::unique_ptr<SharedSegment> segment_ = create_private_memory(kCapacityBytes);
@@ -49,7 +49,7 @@ TEST_F(RowStoreTest, LateFillDoesNotReplaceANewerOne) {
   Buffer content(64);
   store_.store_row({1}, /*stamp=*/9, /*version=*/2, content);
   store_.store_row({1}, /*stamp=*/8, /*version=*/1, content);
-  EXPECT_EQ(store_.read_row({1}, {9, 9}, content), 2);
+  EXPECT_EQ(store_.read_row({1}, {9, 9}, content).value_or(RowStore::Hit{}).version, 2);
   EXPECT_EQ(store_.read_row({1}, {10, 20}, content), std::nullopt);
 }
 

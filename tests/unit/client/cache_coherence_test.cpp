@@ -53,8 +53,9 @@ TEST_F(CacheCoherence, NewTermThatContinuesTheChangeLogKeepsTheCache) {
   EXPECT_EQ(get_symbol_count(), 1);
 }
 
-TEST_F(CacheCoherence, GapInTheChangesEmptiesTheCache) {
+TEST_F(CacheCoherence, UnlistedChangeInvalidatesOnlyItsRow) {
   read_row(kRow, 1);
+  read_row(kRow + 2, 1);
   commit_row(kRow);
   start_lookup({kRow + 1});
   const auto request = take_message<PlanRequest>();
@@ -62,6 +63,10 @@ TEST_F(CacheCoherence, GapInTheChangesEmptiesTheCache) {
   reply.changes.clear();
   network_.deliver_message(request.connection, reply);
   read_row(kRow, 2);
+  const uint64_t symbol_count = get_symbol_count();
+  read_row(kRow, 2);
+  read_row(kRow + 2, 1);
+  EXPECT_EQ(get_symbol_count(), symbol_count);
 }
 
 TEST_F(CacheCoherence, InvalidatedHitNeedsNoSecondPlanRequest) {

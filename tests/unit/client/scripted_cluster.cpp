@@ -62,8 +62,10 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
   std::vector<PlanItem> items = request.items;
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
     const PlanItem& item = request.cached_items[index];
+    const uint64_t cursor =
+        request.cache_cursor - (request.cached_ages.empty() ? 0 : request.cached_ages[index]);
     if (request.change_log_id == change_log_id_ &&
-        std::ranges::count(reply.changes, request.get_row_key(item)) == 0)
+        std::ranges::count(std::span(changes_).subspan(cursor), request.get_row_key(item)) == 0)
       continue;
     reply.changed_items.push_back({index});
     items.push_back(item);

@@ -16,10 +16,10 @@ PlanBatch make_changes(uint64_t first_cursor, uint64_t cursor, uint64_t change_l
 }
 
 std::vector<StripeId> list_stripes(const ChangeLog& log, const std::vector<uint64_t>& request_cursors,
-                                   ListedCursor& listed) {
+                                   ListedCursor& listed, Duration now = {}) {
   PlanBatch batch;
   for (const uint64_t cursor : request_cursors) batch.plans.push_back({.request_cursor = cursor});
-  log.fill_batch(batch, listed, /*lists_whole_log=*/false);
+  log.fill_batch(batch, listed, /*lists_whole_log=*/false, now);
   EXPECT_EQ(batch.cache_cursor, log.get_cursor());
   std::vector<StripeId> stripes;
   for (const RowKey& row : batch.changes) stripes.push_back(row.stripe);
@@ -30,9 +30,10 @@ TEST(ChangeLogCopy, JoinsOverlappingLists) {
   ChangeLog log(4, 0);
   log.copy_changes(make_changes(0, 3));
   log.copy_changes(make_changes(1, 5));
-  ListedCursor listed;
-  EXPECT_THAT(list_stripes(log, {0}, listed), IsEmpty());
-  EXPECT_THAT(list_stripes(log, {1}, listed), ElementsAre(2, 3, 4, 5));
+  std::vector<RowKey> rows;
+  EXPECT_FALSE(log.list_changes(0, rows));
+  EXPECT_TRUE(log.list_changes(1, rows));
+  EXPECT_EQ(rows, make_changes(1, 5).changes);
 }
 
 TEST(ChangeLogCopy, ForgetsWhatPrecedesAGapOrAnotherLog) {
@@ -54,6 +55,21 @@ TEST(ChangeLogCopy, ListsEachChangeOncePerConnectionAndLog) {
   EXPECT_THAT(list_stripes(log, {2}, listed), ElementsAre(5));
   log.copy_changes(make_changes(0, 2, /*change_log_id=*/2));
   EXPECT_THAT(list_stripes(log, {0}, listed), ElementsAre(1, 2));
+}
+
+// The client's cache is always at most one change behind, because other clients share it.
+TEST(ChangeLogCopy, ListsNothingWhileTheLogGrowsQuickly) {
+  ChangeLog log(1600, 0);  // 100 changes per second, and 200 at once.
+  ListedCursor listed;
+  Duration now{};
+  const auto list_after_one_second = [&](uint64_t change_count) {
+    log.copy_changes(make_changes(log.get_cursor(), log.get_cursor() + change_count));
+    return list_stripes(log, {log.get_cursor() - 1}, listed, now += std::chrono::seconds(1)).size();
+  };
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(list_after_one_second(100), 1);
+  EXPECT_EQ(list_after_one_second(150), 1);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(list_after_one_second(160), 0);
+  EXPECT_EQ(list_after_one_second(100), 1);
 }
 
 }  // namespace
