@@ -12,7 +12,7 @@ by a factor of 3 in the p99. **Nothing here was measured at full size.** Simulat
 
 | wait | without it | decision |
 |---|---|---|
-| The leader's wait for the next round | Half a round less for a lone client. On real processes that was below the noise | Only if this round has had plans already |
+| The leader's wait for the next round | Half a round less for a lone client. On real processes that was below the noise | Kept, unless one connection sends all requests |
 | Polling ticks | 10 to 30% more CPU time, and under half the median while cores are idle | Only on a busy host |
 | The gateway's tick, probe interval, watermark delay and hold | See the next table | Kept |
 | The client's reply deferral | 15.3, 17.6 and 15.8 µs per row against 12.0, 15.3 and 13.3; 49 servers, no budget, 120 workers | Kept |
@@ -109,7 +109,9 @@ The target needs an interface with one array of ids and one of rows.
 
 Each heartbeat made the scrubber visit every table twice, which was 14% of all samples with 1,000 tables. Once per second, it is 1%. `CatchUp::begin_scan` still does so, for 2%.
 
-## Open: the demonstration takes two rounds
+## The demonstration took two rounds
 
 Its 40 workers ask for one row early in a round. At 96442837 they shared one round, in two runs; at 5d6dfd4a they take two, in three runs, and three replicas take 12.
-The likely cause is planning at once: the first request gets the present round, and the other 39 wait for the next. The demonstration's test only compares the two layouts, so it passed.
+The cause was planning at once: the first request gets the present round, and the other 39 wait for the next. The demonstration's test only compares the two layouts, so it passed.
+
+Now only a connection that has sent the last four batches is planned at once, and `RoundBatching.*` tests both cases.

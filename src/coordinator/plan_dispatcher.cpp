@@ -16,6 +16,8 @@ constexpr Duration kGatewayProbeInterval = std::chrono::microseconds(700);
 constexpr int kTicksUntilIdle = 3;
 // If this many drafts of a request are outdated, the leader's thread plans it, so that it cannot starve.
 constexpr uint32_t kMaxDraftCount = 2;
+// A connection that has sent this many batches in a row is taken to be the only active one.
+constexpr uint64_t kLoneSenderBatchCount = 4;
 
 bool can_plan_unconfirmed(const PlanTask& task) {
   return task.needs_planning() && !task.request.is_background;
@@ -77,6 +79,8 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   session->is_gateway = input_.is_from_gateway;
   session->tick = input_.tick;
   session->arrival_time = now;
+  if (std::exchange(last_sender_, connection) != connection) last_sender_batch_count_ = 0;
+  ++last_sender_batch_count_;
   context_.status.plan_requests += input_.requests.size();
   ++context_.status.plan_request_batches;
 
@@ -216,9 +220,14 @@ void PlanDispatcher::resume_planning() {
   set_round_timer();
 }
 
+// The requests that arrive within a round are planned together at its end, which makes them one batch of the
+// code. A lone sender has nobody to wait for.
 void PlanDispatcher::set_round_timer() {
   if (round_timer_->is_set() || (small_tasks_.tasks.empty() && drafted_tasks_.tasks.empty())) return;
-  round_timer_->set_deadline(round_duration_ * static_cast<int64_t>(unplanned_round_));
+  const Round round = last_sender_batch_count_ >= kLoneSenderBatchCount
+                          ? unplanned_round_
+                          : Round{plans_.get_round(context_.get_time()) + 1};
+  round_timer_->set_deadline(round_duration_ * static_cast<int64_t>(round));
 }
 
 // A plan without the closed rows would cost their clients retries and a backoff. These are the recently

@@ -82,8 +82,9 @@ class PlanDispatcher {
   PlannerPool planners_;
   const Duration round_duration_;
   std::unique_ptr<Timer> round_timer_;
-  // Requests are planned at once in a round that has had no plans yet, and otherwise together in the next.
-  Round unplanned_round_ = 0;
+  Round unplanned_round_ = 0;  // The round after the last one with plans.
+  ConnectionId last_sender_ = 0;
+  uint64_t last_sender_batch_count_ = 0;  // Since another connection's batch.
   absl::btree_map<ConnectionId, std::shared_ptr<Session>> sessions_;
   TaskQueue small_tasks_;  // Those without a draft. They wait for no drafted task.
   TaskQueue drafted_tasks_;
