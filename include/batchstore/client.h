@@ -29,6 +29,8 @@ struct ClientOptions {
   std::string cache_name = "default";
   // A lookup that takes longer prints its phases to standard error, at most every 10 s. 0 turns that off.
   std::chrono::nanoseconds slow_lookup_threshold = std::chrono::seconds(1);
+  // Limit of this client's cache of the indexes of keyed tables, which takes about 12 bytes per key.
+  size_t index_cache_bytes = size_t{256} << 20U;
 };
 
 // Partitions the time from a lookup's call to its completion by what the lookup was waiting for. Where waits
@@ -100,6 +102,18 @@ struct TableInfo {
 // change meanwhile. Returning false cancels the migration.
 using MigrationProgress = std::function<bool(uint64_t row_count, uint64_t total_row_count)>;
 
+struct ScanOptions;
+
+// Some rows of a keyed table, in no particular order.
+struct ScanBatch {
+  std::vector<int64_t> keys;
+  std::vector<std::byte> rows;
+  std::vector<int64_t> write_times;  // By key: nanoseconds since the Unix epoch, on the last writer's clock.
+  // With ScanOptions::base. A key that is also in the `keys` of any batch has been created again.
+  std::vector<int64_t> deleted_keys;
+  std::optional<uint64_t> next_cursor;  // Unset after the last batch. An earlier batch may be empty.
+};
+
 // Each row is linearizable; a call on several rows is not atomic. Row buffers hold ids.size() rows, in the
 // order of `ids`. After a failed read the output is unspecified, except that kUnwrittenRow leaves the
 // versions and the written rows valid. After a failed write, the rows with a nonzero entry in
@@ -113,7 +127,7 @@ class Table {
   // Also adopts the table's incarnation.
   Status refresh_info() const;
   // Adds unwritten rows, to the optimizer states too. Takes constant time and moves no data. A table cannot
-  // shrink.
+  // shrink. For a keyed table, it raises the expected key count.
   Status resize(uint64_t row_count) const;
   // Differs between tables that had the same name at different times.
   uint64_t get_creation_id() const;
@@ -139,6 +153,19 @@ class Table {
   Status add(std::span<const int64_t> ids, std::span<const std::byte> deltas, CallOptions options = {}) const;
   Status compare_and_set(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                          CallOptions options = {}) const;
+
+  // These five require a keyed table. A deletion includes the optimizer states, and accepts missing keys.
+  Operation delete_rows_async(std::span<const int64_t> keys, CallOptions options = {}) const;
+  Status delete_rows(std::span<const int64_t> keys, CallOptions options = {}) const;
+  // Deletes the rows whose last write was over `max_age` before the call, and returns their number. It spares
+  // a row that is written meanwhile. Like the next two, it reads all rows, with ClientOptions::timeout for
+  // each batch.
+  Result<uint64_t> delete_stale_rows(std::chrono::nanoseconds max_age) const;
+  Result<uint64_t> count_rows() const;
+  // Returns the batch at `cursor`, which is 0 or a next_cursor with the same options. The batches have each
+  // key once that exists throughout the scan. Scan a snapshot to get the rows of one instant.
+  Result<ScanBatch> scan(uint64_t cursor = 0) const;
+  Result<ScanBatch> scan(uint64_t cursor, const ScanOptions& options) const;
 
   // Returns a read-only table `name` with this one's rows and optimizer states at one instant during the
   // call, after this client's queued writes. It takes disk space only for the rows that change later.
@@ -173,6 +200,12 @@ class Table {
   std::shared_ptr<State> state_;
 };
 
+struct ScanOptions {
+  size_t max_bytes = size_t{16} << 20U;  // Of a batch's rows, unless 64 rows take more.
+  // An earlier snapshot of the same table. The scan then has only the keys written or deleted since.
+  std::optional<Table> base;
+};
+
 // One table's share of a call on several tables. `versions` is like CallOptions::versions.
 struct TableLookup {
   Table table;
@@ -189,6 +222,7 @@ enum class WriteType : uint8_t {
   // The row's primary applies an optimizer step for each id, repeated ids included. A row and its optimizer
   // state change atomically and exactly once, or with kNonFinite not at all.
   kGradient,
+  kDelete,  // Like Table::delete_rows. It has no values.
 };
 
 struct TableWrite {
@@ -234,6 +268,10 @@ struct RowSource {
   // Optional, with `may_change`, if `read_row` reads a copy. Compares the next block of the original with it.
   // Called once all parts have sent their rows. Fails on a difference, and returns true if no block remains.
   std::function<Result<bool>()> compare_next_block;
+  // For a keyed table, whose import has one part: its distinct keys. `read_row` then gets an index of this
+  // span. TableOptions::row_count is raised to its size.
+  std::span<const int64_t> keys;
+  std::span<const int64_t> write_times;  // One per key, as in ScanBatch. By default, the time of the import.
 };
 
 // What to do if a table has the name already. kReplace drops it in the step that gives the name to the new

@@ -25,6 +25,7 @@ enum class ErrorCode : uint8_t {
   kDiskFull,   // A server that holds the row or table has a full disk.
   // The table has been restored since the writing handle got its incarnation. See Table::get_incarnation.
   kStaleHandle,
+  kTableFull,  // A keyed table has no room for a new key. Table::resize adds room.
 };
 
 struct [[nodiscard]] Status {

@@ -14,9 +14,18 @@ enum class UnwrittenRows : uint8_t {
   kError,   // Reading the row, or adding to it, fails with ErrorCode::kUnwrittenRow.
 };
 
+enum class KeyType : uint8_t {
+  kRowId,  // The ids are 0 to row_count - 1.
+  // A keyed table: each id is a key of 64 bits, row_count is the expected key count, and rows can be deleted.
+  // A missing key reads as an unwritten row.
+  kUint64,
+};
+
 inline constexpr uint64_t kMaxRowCount = uint64_t{1} << 36U;
 inline constexpr uint32_t kMinRowBytes = 4;
 inline constexpr uint32_t kMaxRowBytes = 65536;
+inline constexpr uint64_t kMaxKeyCount = uint64_t{1} << 33U;
+inline constexpr uint32_t kMaxKeyedRowBytes = 65504;
 
 struct TableOptions {
   uint64_t row_count = 0;
@@ -25,6 +34,7 @@ struct TableOptions {
   UnwrittenRows unwritten_rows = UnwrittenRows::kZeros;
   uint64_t initial_seed = 0;
   float initial_scale = 0.01F;
+  KeyType key_type = KeyType::kRowId;
   bool operator==(const TableOptions&) const = default;
 };
 

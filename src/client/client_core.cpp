@@ -7,6 +7,8 @@
 #include "client/connect_call.h"
 #include "client/export/row_list_call.h"
 #include "client/import/import_call.h"
+#include "client/keyed/keyed_lookup_call.h"
+#include "client/keyed/keyed_write_call.h"
 #include "client/links/server_router.h"
 #include "client/migration/migration_call.h"
 #include "client/read/decode_call.h"
@@ -80,6 +82,7 @@ struct ClientCore::State {
   }
 
   client::ClientContext context;
+  client::IndexCache index_cache{context.options.index_cache_bytes};
   std::optional<client::GatewayLink> gateways;
   client::GroupClients groups;
   client::ServerRouter router{context, groups};
@@ -126,6 +129,31 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update,
                              incarnation.value_or(table.incarnation)},
       std::move(on_complete));
+}
+
+CallId ClientCore::get_keys(std::span<const TableRows> lookups, const LookupOptions& options,
+                            Duration deadline, StatusCallback on_complete) {
+  std::vector<client::KeyedLookupCall::Request> requests;
+  for (const TableRows& lookup : lookups) {
+    auto& request = requests.emplace_back(state_->tables.get_table(*lookup.table), nullptr, lookup.ids,
+                                          lookup.rows, lookup.versions);
+    if (lookup.parent != nullptr)
+      request.state = std::exchange(request.table, state_->tables.get_table(*lookup.parent));
+  }
+  return state_->context.calls.start_call(
+      std::make_unique<client::KeyedLookupCall>(
+          client::KeyedContext{state_->context, *this, state_->index_cache}, std::move(requests), options,
+          deadline, std::move(on_complete)),
+      client::CallRegistry::kNoDeadline);
+}
+
+CallId ClientCore::write_keys(const TableSpec& table, const KeyedWrite& write, Duration deadline,
+                              StatusCallback on_complete) {
+  return state_->context.calls.start_call(
+      std::make_unique<client::KeyedWriteCall>(
+          client::KeyedContext{state_->context, *this, state_->index_cache}, state_->tables.get_table(table),
+          write, deadline, std::move(on_complete)),
+      client::CallRegistry::kNoDeadline, state_->check_role(Role::kWriter));
 }
 
 CallId ClientCore::decode_symbols(const TableSpec& table, Position position,

@@ -33,6 +33,18 @@ struct TableRows {
   std::span<const int64_t> ids;
   MutableBytes rows;
   std::span<uint64_t> versions;
+  const TableSpec* parent = nullptr;  // For get_keys, if `table` is an optimizer's state.
+};
+
+struct KeyedWrite {
+  WriteKind kind = WriteKind::kPut;  // Not kSwapPage.
+  std::span<const int64_t> keys;
+  Bytes values;
+  std::span<uint64_t> versions;  // Stays 0 for a key that a deletion has not found, or has spared.
+  uint64_t incarnation = 0;
+  int64_t time = 0;  // See KeyedInput.
+  RowUpdate update;
+  Version expected_version = 0;
 };
 
 // One of `count` disjoint subsets of a lookup's ids. Equal ids of a table are in the same one.
@@ -84,6 +96,13 @@ class ClientCore final : public PeerReader {
                      Bytes inputs, std::span<uint64_t> versions, Duration deadline,
                      StatusCallback on_complete, std::optional<uint64_t> incarnation = {});
 
+  // The calls above take the stored rows of a keyed table, and these its keys. They also fail with kTableFull
+  // if the table has been resized since its entry was read. An optimizer's state counts as two of `lookups`.
+  CallId get_keys(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
+                  StatusCallback on_complete);
+  CallId write_keys(const TableSpec& table, const KeyedWrite& write, Duration deadline,
+                    StatusCallback on_complete);
+
   // A change completes when the cluster has taken all its steps and every group serves the result.
   CallId submit_command(CatalogCommand command, Duration deadline,
                         absl::AnyInvocable<void(Result<CatalogReply>)> on_complete);
@@ -91,7 +110,8 @@ class ClientCore final : public PeerReader {
   CallId update_catalog(CatalogCommand command, Duration deadline,
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 
-  // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
+  // Creates, fills and publishes a table, after prepare_keyed_import for a keyed one. Fails if no server
+  // makes progress for ClientOptions::timeout.
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
                       IfExists if_exists = IfExists::kFail, const std::string& pool_name = {});

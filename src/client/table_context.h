@@ -11,7 +11,7 @@ struct TableContext {
       : spec(table),
         layout(std::move(pool_layout)),
         placement(spec, layout->get_parameters()),
-        row_bytes(get_row_bytes(spec.options)) {}
+        row_bytes(get_stored_row_bytes(spec)) {}
 
   TableSpec spec;
   std::shared_ptr<const Layout> layout;

@@ -9,6 +9,7 @@
 #include "metadata/migration_edit.h"
 #include "metadata/name_releases.h"
 #include "metadata/snapshot_edit.h"
+#include "placement/key_layout.h"
 #include "placement/placement.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -33,7 +34,7 @@ class CatalogEditor {
     return create_table(command, TableState::kCreated, false);
   }
   CatalogReply operator()(const BeginImport& command) {
-    return create_table(command.table, TableState::kImporting, command.replaces_existing);
+    return create_table(command.table, TableState::kImporting, command.replaces_existing, command.key_count);
   }
   CatalogReply operator()(const CreateSnapshots& command) {
     const CatalogReply reply = check_migration_round(catalog_, command);
@@ -68,7 +69,9 @@ class CatalogEditor {
     TableSpec* table = find_referenced_table(catalog_, command.table);
     if (table == nullptr)
       return refuse_change(ReplyCode::kUnknownTable, "the import was dropped or replaced before it finished");
-    if (table->state == TableState::kImporting) table->state = TableState::kSealed;
+    if (table->state != TableState::kImporting) return {};
+    table->state = TableState::kSealed;
+    if (table->is_keyed()) grow_table(*table, KeyLayout(*table).get_row_count(), table->list_groups());
     return {};
   }
 
@@ -96,7 +99,8 @@ class CatalogEditor {
                       .optimizer = command.optimizer,
                       .extents = parent->extents,
                       .pool = parent->pool,
-                      .pool_name = parent->pool_name});
+                      .pool_name = parent->pool_name,
+                      .expected_key_count = parent->expected_key_count});
   }
 
   CatalogReply operator()(const DropTable& command) {
@@ -115,15 +119,18 @@ class CatalogEditor {
     if (CatalogReply reply = check_named_table(table); reply.code != ReplyCode::kOk) return reply;
     if (table->is_snapshot())
       return refuse_change(ReplyCode::kInvalidArgument, "snapshot \"{}\" is read-only", table->name);
-    if (command.row_count < table->options.row_count || command.row_count > kMaxRowCount) {
+    const uint64_t row_count = table->get_user_options().row_count;
+    const uint64_t max_row_count = table->is_keyed() ? kMaxKeyCount : kMaxRowCount;
+    if (command.row_count < row_count || command.row_count > max_row_count) {
       return refuse_change(ReplyCode::kInvalidArgument,
                            "row_count is {}; table \"{}\" has {} rows and can only grow, up to {}",
-                           command.row_count, table->name, table->options.row_count, kMaxRowCount);
+                           command.row_count, table->name, row_count, max_row_count);
     }
-    if (command.row_count == table->options.row_count) return {};
+    if (command.row_count == row_count) return {};
     if (has_unsealed_snapshot(*table)) return defer_change(*table);
     const std::vector<GroupId> groups = list_placement_groups(table->pool);
     if (groups.empty()) return refuse_placement(table->pool);
+    if (table->is_keyed()) return resize_keyed_table(TableSpec(*table), command.row_count, groups);
     for (TableSpec& other : catalog_.tables) {
       if (other.id == table->id || other.parent_id == table->id) grow_table(other, command.row_count, groups);
     }
@@ -208,6 +215,25 @@ class CatalogEditor {
     });
   }
 
+  CatalogReply resize_keyed_table(TableSpec table, uint64_t key_count, const std::vector<GroupId>& groups) {
+    extend_index(table, key_count);
+    const uint64_t row_count = KeyLayout(table).get_row_count();
+    if (row_count > kMaxRowCount) {
+      return refuse_change(
+          ReplyCode::kInvalidArgument,
+          "row_count is {}; the index of table \"{}\" cannot grow that far; export the table, "
+          "and import it with that row_count",
+          key_count, table.name);
+    }
+    for (TableSpec& other : catalog_.tables) {
+      if (other.id != table.id && other.parent_id != table.id) continue;
+      other.expected_key_count = key_count;
+      if (other.id == table.id) other.index_page_counts = table.index_page_counts;
+      if (row_count > other.options.row_count) grow_table(other, row_count, groups);
+    }
+    return {};
+  }
+
   static CatalogReply defer_change(const TableSpec& table) {
     return refuse_change(ReplyCode::kVersionMismatch, "a snapshot of table \"{}\" is being created",
                          table.name);
@@ -284,10 +310,13 @@ class CatalogEditor {
     return conflict ? refuse_change(ReplyCode::kInvalidArgument, "{}", *conflict) : CatalogReply{};
   }
 
-  CatalogReply create_table(const CreateTable& command, TableState state, bool replaces_existing) {
+  CatalogReply create_table(const CreateTable& command, TableState state, bool replaces_existing,
+                            uint64_t imported_key_count = 0) {
     if (CatalogReply reply = check_new_name(command.name, command.options, replaces_existing);
         reply.code != ReplyCode::kOk)
       return reply;
+    if (const absl::Status status = validate_key_options(command.options, imported_key_count); !status.ok())
+      return refuse_argument(status);
     const absl::StatusOr<PoolId> pool = find_pool(config_, command.pool_name);
     if (!pool.ok()) return refuse_argument(pool.status());
     const std::vector<GroupId> groups = list_placement_groups(*pool);
@@ -297,14 +326,16 @@ class CatalogEditor {
     std::erase_if(catalog_.tables, [&](const TableSpec& other) {
       return other.name == command.name && !is_published(other.state);
     });
-    return add_table({.name = command.name,
-                      .state = state,
-                      .options = command.options,
-                      .shard_groups = std::move(shard_groups),
-                      .creation_id = command.creation_id,
-                      .replaces_existing = replaces_existing,
-                      .pool = *pool,
-                      .pool_name = get_stored_pool_name(*pool)});
+    TableSpec table{.name = command.name,
+                    .state = state,
+                    .options = command.options,
+                    .shard_groups = std::move(shard_groups),
+                    .creation_id = command.creation_id,
+                    .replaces_existing = replaces_existing,
+                    .pool = *pool,
+                    .pool_name = get_stored_pool_name(*pool)};
+    if (table.is_keyed()) create_index(table, imported_key_count);
+    return add_table(std::move(table));
   }
 
   CatalogReply add_table(TableSpec table) {

@@ -122,7 +122,10 @@ CatalogReply begin_migration(Catalog& catalog, const TableSpec& table, const Mig
                               .pool_name = target.pool_name,
                               .migration_role = MigrationRole::kDestination,
                               .migration_peer = source.id,
-                              .imported_row_count = source.count_imported_rows()});
+                              .imported_row_count = source.count_imported_rows(),
+                              .expected_key_count = source.expected_key_count,
+                              .imported_key_count = source.imported_key_count,
+                              .index_page_counts = source.index_page_counts});
   }
   return {};
 }

@@ -11,7 +11,7 @@ void TableDirectory::set_catalog(const Catalog& catalog) {
   const LayoutParameters& parameters = layout_->get_parameters();
   for (const TableSpec& spec : catalog_.tables) {
     if (spec.pool != pool_) continue;
-    const size_t row_bytes = get_row_bytes(spec.options);
+    const size_t row_bytes = get_stored_row_bytes(spec);
     entries_.emplace(spec.id, TableEntry{spec, Placement(spec, parameters), get_record_bytes(row_bytes),
                                          get_symbol_bytes(row_bytes, parameters.slot_count)});
   }

@@ -19,6 +19,7 @@ constexpr uint32_t kShardsPerLane = 16;
 
 Placement::Placement(const TableSpec& table, const LayoutParameters& layout)
     : base_row_count_(table.get_base_row_count()),
+      fills_stripes_in_order_(table.is_keyed()),
       rotation_{mix_bits(table.get_placement_id())},
       slot_count_(layout.slot_count),
       pattern_count_(layout.pattern_count),
@@ -57,7 +58,8 @@ RowLocation Placement::locate_row(uint64_t row) const {
   if (row >= base_row_count_) return locate_added_row(row);
   const auto [lane_row, lane_digit] = lane_count_.divide(row);
   const auto [cell_row, cell_digit] = cell_count_.divide(lane_row);
-  const auto [slot, depth] = cell_stripes_.divide(cell_row);
+  auto [slot, depth] = (fills_stripes_in_order_ ? slot_count_ : cell_stripes_).divide(cell_row);
+  if (fills_stripes_in_order_) std::swap(slot, depth);
   const auto [cell_bucket, offset] = bucket_stripes_.divide(depth);
   const uint64_t lane = rotation_.rotate_digit(lane_digit, ~lane_row, lane_count_);
   const uint64_t cell = rotation_.rotate_digit(cell_digit, cell_row, cell_count_);
@@ -74,7 +76,9 @@ std::optional<uint64_t> Placement::find_row(StripeId stripe, Slot slot) const {
   if (bucket >= base_bucket_count_.get_value()) return find_added_row(stripe, slot);
   const auto [lane, lane_bucket] = lane_buckets_.divide(bucket);
   const auto [cell_bucket, cell] = cell_count_.divide(lane_bucket);
-  const uint64_t cell_row = slot * cell_stripes_.get_value() + cell_bucket * get_bucket_stripes() + offset;
+  const uint64_t depth = cell_bucket * get_bucket_stripes() + offset;
+  const uint64_t cell_row = fills_stripes_in_order_ ? depth * slot_count_.get_value() + slot
+                                                    : slot * cell_stripes_.get_value() + depth;
   const uint64_t lane_row =
       cell_row * cell_count_.get_value() + rotation_.restore_digit(cell, cell_row, cell_count_);
   const uint64_t row =

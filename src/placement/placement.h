@@ -64,6 +64,7 @@ class Placement {
   Pattern get_cell_pattern(uint64_t cell) const;
 
   uint64_t base_row_count_;
+  bool fills_stripes_in_order_;  // Slot and depth trade places, as in an extent.
   DigitRotation rotation_;
   Divisor slot_count_;
   Divisor pattern_count_;

@@ -89,9 +89,19 @@ struct TableSpec {
   uint64_t origin_id = 0;  // The creation_id before the first migration.
   Epoch min_epoch = 0;     // Above the epochs of those versions. No view with this entry has a lower one.
   uint64_t imported_row_count = 0;  // The source's count_imported_rows().
+  // In a keyed table, options.row_count counts the stored rows. See placement/key_layout.h.
+  uint64_t expected_key_count = 0;
+  uint64_t imported_key_count = 0;
+  std::vector<uint64_t> index_page_counts;  // Of the main levels. Empty for an optimizer state.
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
+  bool is_keyed() const { return options.key_type != KeyType::kRowId; }
+  TableOptions get_user_options() const {
+    TableOptions user_options = options;
+    if (is_keyed()) user_options.row_count = expected_key_count;
+    return user_options;
+  }
   bool is_snapshot() const { return source_id != 0; }
   bool is_temporary() const { return lease_milliseconds != 0; }
   bool has_moved() const { return migration_role >= MigrationRole::kSwitching; }
@@ -139,6 +149,16 @@ struct TableSpec {
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
 BATCHSTORE_DECLARE_PROTOBUF(TableSpec);
+
+inline constexpr size_t kKeyHeaderBytes = kMaxRowBytes - kMaxKeyedRowBytes;
+inline constexpr size_t kMinIndexPageBytes = 96;
+
+// Returns the size of the rows that the servers store. A keyed table's are also its index pages.
+inline size_t get_stored_row_bytes(const TableSpec& table) {
+  const size_t row_bytes = get_row_bytes(table.options);
+  if (!table.is_keyed() || table.parent_id != 0) return row_bytes;
+  return std::max(row_bytes + kKeyHeaderBytes, kMinIndexPageBytes);
+}
 
 inline bool is_same_table(const TableSpec& left, const TableSpec& right) {
   return left.id == right.id && left.creation_id == right.creation_id;

@@ -56,7 +56,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name, pool, origin_i
 
 BATCHSTORE_DEFINE_PROTOBUF(CreateTable, name, options, creation_id, pool_name)
 
-BATCHSTORE_DEFINE_PROTOBUF(BeginImport, table, replaces_existing)
+BATCHSTORE_DEFINE_PROTOBUF(BeginImport, table, replaces_existing, key_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(SealImport, table)
 

@@ -42,6 +42,7 @@ BATCHSTORE_DECLARE_PROTOBUF(CreateTable);
 struct BeginImport {
   CreateTable table;
   bool replaces_existing = false;
+  uint64_t key_count = 0;  // Of a keyed table.
 };
 BATCHSTORE_DECLARE_PROTOBUF(BeginImport);
 

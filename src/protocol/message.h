@@ -89,6 +89,7 @@ enum class ReplyCode : uint8_t {
   kLaterIncarnation,    // It names one that the primary does not have yet, or that a cold copy has undone.
   kTableMoved,          // The table has migrated, and no attempt of the write was applied before that.
   kFullDiskAwaitsEviction,  // Like kDiskFull, but a retry succeeds once the leader can store a view.
+  kPreconditionFailed,      // Of a write to a keyed table. No attempt of it has had or will have an effect.
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.

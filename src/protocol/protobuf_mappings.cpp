@@ -21,7 +21,7 @@ BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, memb
                            history_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
-                           initial_scale)
+                           initial_scale, key_type)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
@@ -29,7 +29,8 @@ BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, cr
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
                            restore_source_id, incarnation, superseded_incarnation, lease_milliseconds,
                            released_parts, pool, pool_name, migration_role, migration_peer, origin_id,
-                           min_epoch, imported_row_count)
+                           min_epoch, imported_row_count, expected_key_count, imported_key_count,
+                           index_page_counts)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
                            rebuild_generation, released_names, pool_releases, group_uses, pool_generations)

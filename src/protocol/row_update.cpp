@@ -152,7 +152,9 @@ std::string_view get_optimizer_name(OptimizerKind kind) {
 }
 
 TableOptions get_state_options(const TableOptions& table, OptimizerKind kind) {
-  TableOptions state{.row_count = table.row_count, .data_type = get_gradient_type(table.data_type)};
+  TableOptions state{.row_count = table.row_count,
+                     .data_type = get_gradient_type(table.data_type),
+                     .key_type = table.key_type};
   if (kind == OptimizerKind::kAdagrad) state.dimension = table.dimension;
   if (kind == OptimizerKind::kRowWiseAdagrad) state.dimension = 1;
   if (is_adam(kind)) state.dimension = 2 * table.dimension;

@@ -124,6 +124,8 @@ absl::Status validate_table(std::string_view name, const TableOptions& options) 
                                  options.dimension, get_data_type_name(options.data_type), row_bytes,
                                  kMinRowBytes, kMaxRowBytes);
   }
+  if (options.key_type > KeyType::kUint64)
+    return make_invalid_argument("key_type {} is unknown", static_cast<int>(options.key_type));
   if (options.unwritten_rows > UnwrittenRows::kError) {
     return make_invalid_argument("unwritten_rows {} is unknown", static_cast<int>(options.unwritten_rows));
   }

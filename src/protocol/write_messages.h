@@ -1,6 +1,8 @@
 // Row writes and imports, from a client to servers.
 #pragma once
 
+#include "placement/key_layout.h"
+#include "protocol/keyed_row.h"
 #include "protocol/message.h"
 #include "protocol/row_update.h"
 
@@ -11,7 +13,8 @@ inline constexpr size_t kWriteOverheadBytes = 256;
 // A WriteRequest or Prepare takes no further row once it has this size.
 inline constexpr size_t kFullWriteMessageBytes = size_t{256} << 10U;
 
-enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate };
+// The last two apply only to keyed tables. See protocol/keyed_row.h.
+enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate, kDelete, kSwapPage };
 
 // What all writes of one call share.
 struct WriteOperation {
@@ -23,9 +26,15 @@ struct WriteOperation {
   uint64_t incarnation = 0;      // A primary accepts only that of its catalog.
   BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update, incarnation)
 
-  // Returns the size of each RowWrite::input.
-  size_t get_input_bytes(const TableOptions& options) const {
-    return kind == WriteKind::kUpdate ? get_update_bytes(options, update) : get_row_bytes(options);
+  // Returns the size of each RowWrite::input, without and with the KeyedInput that a keyed table's begin
+  // with.
+  size_t get_value_bytes(const TableSpec& spec) const {
+    if (kind == WriteKind::kDelete) return 0;
+    if (kind == WriteKind::kSwapPage) return get_page_bytes(get_page_capacity(spec));
+    return kind == WriteKind::kUpdate ? get_update_bytes(spec.options, update) : get_row_bytes(spec.options);
+  }
+  size_t get_input_bytes(const TableSpec& spec) const {
+    return get_value_bytes(spec) + (spec.is_keyed() ? sizeof(KeyedInput) : 0);
   }
   TableId get_state_table() const { return kind == WriteKind::kUpdate ? update.state_table : 0; }
 };
@@ -62,9 +71,10 @@ struct RelayedWriteRequest {
 };
 
 // An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk settles all
-// attempts, and so do kTableMoved, and kVersionMismatch if the expected version cannot return; kUnwrittenRow
-// and kNonFinite do not, since a delayed attempt can find another value. After kHistoryTooShort the client
-// retries with a newer `since` if no attempt is in doubt, and reports an unknown outcome otherwise.
+// attempts, and so do kTableMoved, kPreconditionFailed, and kVersionMismatch if the expected version cannot
+// return; kUnwrittenRow and kNonFinite do not, since a delayed attempt can find another value. After
+// kHistoryTooShort the client retries with a newer `since` if no attempt is in doubt, and reports an unknown
+// outcome otherwise.
 struct WriteResult {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;

@@ -5,6 +5,7 @@
 #include "client/api/deadline_scope.h"
 #include "client/api/restore_check.h"
 #include "client/api/row_calls.h"
+#include "client/keyed/keyed_import.h"
 #include "io/background_thread.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -131,6 +132,12 @@ Result<Table> Client::create_table(const std::string& name, const TableOptions& 
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
                                    const RowSource& source, ImportPart part, IfExists if_exists,
                                    const std::string& pool) const {
+  TableOptions stored_options = options;
+  RowSource stored_rows = source;
+  if (Status status =
+          client::prepare_keyed_import(stored_options, stored_rows, part, client::get_write_time());
+      !status.ok())
+    return status;
   // The handle will use the client's own core, which learns the cluster's layout in this call.
   if (Status status = update_catalog(*state_, ListTables{}).get_status(); !status.ok()) return status;
   const auto engine =
@@ -140,7 +147,7 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
   std::optional<Result<TableSpec>> spec;
   ClientCore& core = *(*engine)->core;
   const CallId call = core.import_table(
-      name, options, source, part,
+      name, stored_options, std::move(stored_rows), part,
       [&](Result<TableSpec> result) {
         spec = std::move(result);
         loop.stop();

@@ -37,9 +37,14 @@ bool has_outdated_binding(const CallParts& parts) {
 }
 
 // The tables of a lookup that have equal keys share a call.
-std::tuple<PoolId, size_t, bool> get_lookup_key(const CallPart& part) {
+std::tuple<PoolId, size_t, bool, bool> get_lookup_key(const CallPart& part) {
   return {part.spec->pool, FlowController::get_width_class(get_row_bytes(part.spec->options)),
-          part.uses_cache};
+          part.uses_cache, part.spec->is_keyed()};
+}
+
+// A call that was refused may succeed once this has changed: after a migration, or a keyed table's resize.
+std::pair<TableId, uint64_t> get_table_extent(const TableSpec& table) {
+  return {table.id, table.is_keyed() ? table.options.row_count : 0};
 }
 
 }  // namespace
@@ -172,13 +177,13 @@ void ClientThread::start_operation(const OperationPointer& operation) {
 void ClientThread::refresh_bindings(const OperationPointer& operation, Status refusal) {
   operation->phase = Phase::kRefreshing;
   CallParts& parts = operation->request.parts;
-  std::vector<TableId> used_ids;
+  std::vector<std::pair<TableId, uint64_t>> used_extents;
   for (CallPart& part : parts) {
-    used_ids.push_back(part.spec ? part.spec->id : 0);
+    used_extents.push_back(part.spec ? get_table_extent(*part.spec) : std::pair<TableId, uint64_t>());
     part.spec = part.binding->get_spec();
     if (part.state_binding) part.state_spec = part.state_binding->get_spec();
   }
-  auto on_catalog = [this, operation, &parts, used_ids = std::move(used_ids),
+  auto on_catalog = [this, operation, &parts, used_extents = std::move(used_extents),
                      refusal = std::move(refusal)](const Result<CatalogReply>& reply) {
     if (operation->phase != Phase::kRefreshing) return;
     Status status = reply.get_status();
@@ -186,11 +191,13 @@ void ClientThread::refresh_bindings(const OperationPointer& operation, Status re
       if (status.ok()) status = part.binding->update_entry(reply->catalog.tables, part.spec);
       if (status.ok() && part.state_binding)
         status = part.state_binding->update_entry(reply->catalog.tables, part.state_spec);
-      if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
+      if (status.ok() && !part.spec->is_keyed())
+        status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
     }
     if (!status.ok()) return complete_operation(operation, status.code == refusal.code ? refusal : status);
-    const auto get_id = [](const CallPart& part) { return part.binding->get_spec()->id; };
-    if (refusal.ok() || !std::ranges::equal(parts, used_ids, {}, get_id)) return start_parts(operation);
+    const auto get_extent = [](const CallPart& part) { return get_table_extent(*part.binding->get_spec()); };
+    if (refusal.ok() || !std::ranges::equal(parts, used_extents, {}, get_extent))
+      return start_parts(operation);
     // A cached catalog may lack the migration.
     reply->is_cached ? schedule_restart(operation, false) : complete_operation(operation, refusal);
   };
@@ -249,11 +256,19 @@ void ClientThread::start_lookups(const OperationPointer& operation) {
     const auto has_key = [&](const CallPart* part) { return get_lookup_key(*part) == key; };
     const size_t match_count = remaining.size() - std::ranges::partition(remaining, has_key).size();
     lookups.clear();
-    for (const CallPart* part : remaining.first(std::min(match_count, kMaxLookupTables)))
+    const bool is_keyed = remaining[0]->spec->is_keyed();
+    std::vector<std::shared_ptr<const TableSpec>> parents;
+    for (const CallPart* part :
+         remaining.first(std::min(match_count, kMaxLookupTables / (is_keyed ? 2 : 1)))) {
       lookups.push_back({part->spec.get(), part->ids, part->rows, part->versions});
+      if (is_keyed && part->spec->parent_id != 0)
+        lookups.back().parent = parents.emplace_back(part->binding->get_parent()).get();
+    }
     options.uses_cache = remaining[0]->uses_cache;
     remaining[0]->call =
-        dispatcher_->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
+        is_keyed
+            ? engine_->core->get_keys(lookups, options, operation->deadline, make_call_callback(operation))
+            : dispatcher_->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
   }
 }
 
@@ -288,8 +303,10 @@ void ClientThread::finish_parts(const OperationPointer& operation) {
   // The tables of one call are read from the same side of a restore too.
   const bool spans_restore = std::exchange(operation->generations, {}).is_empty() &&
                              (status.ok() || status.code == ErrorCode::kUnwrittenRow);
-  const bool may_have_moved = status.code == ErrorCode::kNotFound && operation->request.parts[0].binding;
-  if (operation->phase == Phase::kCancelling || !(may_have_moved || spans_restore))
+  const bool may_have_changed =
+      (status.code == ErrorCode::kNotFound || status.code == ErrorCode::kTableFull) &&
+      operation->request.parts[0].binding;
+  if (operation->phase == Phase::kCancelling || !(may_have_changed || spans_restore))
     return complete_operation(operation, std::move(status));
   if (needs_refresh || spans_restore) return schedule_restart(operation, needs_refresh);
   schedule_restart(operation, true, std::move(status));

@@ -72,7 +72,7 @@ Status read_rows_under_repair(const Client::State& client, std::span<const Check
       const std::span<const int64_t> ids = rest.first(std::min(kRowsPerLookup, rest.size()));
       rest = rest.subspan(ids.size());
       parts.push_back(
-          {[&table, ids, rows = Buffer(ids.size() * get_row_bytes(table.spec.options))](
+          {[&table, ids, rows = Buffer(ids.size() * get_stored_row_bytes(table.spec))](
                ClientCore& core, const CallPart&, Duration deadline, StatusCallback on_complete) mutable {
             return core.get_rows(table.spec, ids, rows, {}, deadline,
                                  explain_failure(std::move(on_complete), table,

@@ -52,7 +52,21 @@ std::shared_ptr<const void> copy_input(TableWrite& write) {
   return copy;
 }
 
+WriteKind get_write_kind(WriteType type) {
+  if (type == WriteType::kDelete) return WriteKind::kDelete;
+  return type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
+}
+
 }  // namespace
+
+int64_t get_write_time() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+Status check_keyed(const TableSpec& table, std::string_view method) {
+  if (table.is_keyed() && table.parent_id == 0) return {};
+  return {ErrorCode::kInvalidArgument,
+          fmt::format("{} requires a table with the key type uint64, but '{}' {}", method, table.name,
+                      table.parent_id != 0 ? "is an optimizer state" : "has consecutive row ids")};
+}
 
 Status check_same_client(const Client::State& client, const Table& table) {
   if (table.get_state().client.get() == &client) return {};
@@ -82,6 +96,12 @@ Status validate_write(const TableWrite& write) {
   const TableSpec& table = *spec;
   const DataType data_type = table.options.data_type;
   const bool is_gradient = write.type == WriteType::kGradient;
+  if (write.type == WriteType::kDelete) {
+    const Status status = check_keyed(table, "a deletion");
+    return status.ok()
+               ? validate_buffer_sizes(0, write.ids.size(), write.values.size(), write.versions.size())
+               : status;
+  }
   if (table.parent_id != 0 && write.type != WriteType::kPut) {
     return refuse_write(table, "optimizer state accepts only put");
   }
@@ -92,11 +112,10 @@ Status validate_write(const TableWrite& write) {
   if (Status status = is_gradient ? validate_optimizer(table, write) : Status{}; !status.ok()) return status;
   const size_t input_bytes = is_gradient ? get_update_bytes(table.options, {}) : get_row_bytes(table.options);
   Status status =
-      validate_row_arguments(table, input_bytes, write.ids, write.values.size(), write.versions.size());
-  if (!status.ok() && requires_larger_table(table, write.ids)) {  // ClientThread checks the range.
-    status = validate_row_arguments({.options = {kMaxRowCount}}, input_bytes, write.ids, write.values.size(),
-                                    write.versions.size());
-  }
+      validate_buffer_sizes(input_bytes, write.ids.size(), write.values.size(), write.versions.size());
+  // ClientThread checks the ids that a larger table would have.
+  if (status.ok() && !table.is_keyed() && !requires_larger_table(table, write.ids))
+    status = validate_ids(table, write.ids);
   if (status.ok() && (is_gradient || table.parent_id != 0) &&
       !is_all_finite(get_gradient_type(data_type), write.values)) {
     return refuse_write(table, "the update contains an infinity or a NaN; nothing was written",
@@ -121,7 +140,7 @@ absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> 
   return pinned_writes;
 }
 
-CallPart make_write_part(TableWrite write, bool should_copy) {
+CallPart make_write_part(TableWrite write, bool should_copy, int64_t deletion_time) {
   std::shared_ptr<const void> input_copy = should_copy ? copy_input(write) : nullptr;
   const Table::State& table = write.table.get_state();
   std::optional<RowUpdate> update;  // The state's id is set at each start.
@@ -132,22 +151,29 @@ CallPart make_write_part(TableWrite write, bool should_copy) {
     update = {write.step};
     if (write.optimizer_state) state_binding = write.optimizer_state->get_state().binding;
   }
-  const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
-  auto start_call = [update, kind, resumable = ResumableWrite({write.ids, write.values, write.versions}),
-                     incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part,
-                                                           Duration deadline,
-                                                           StatusCallback on_complete) mutable {
-    const auto written = part.binding->get_written_table();
-    const TableSpec& spec = written.second == 0 ? *part.spec : *written.first;
-    if (update) update->state_table = part.state_spec ? part.state_spec->id : written.second;
-    const auto start_write = [&](const ResumableWrite::Rows& rows, StatusCallback on_result) {
-      return update ? core.update_rows(spec, *update, rows.ids, rows.inputs, rows.versions, deadline,
-                                       std::move(on_result), incarnation)
-                    : core.write_rows(spec, kind, rows.ids, rows.inputs, 0, rows.versions, deadline,
-                                      std::move(on_result), incarnation);
-    };
-    return resumable.start_attempt(start_write, std::move(on_complete));
-  };
+  const WriteKind kind = update ? WriteKind::kUpdate : get_write_kind(write.type);
+  const int64_t time = kind == WriteKind::kDelete ? deletion_time : get_write_time();
+  auto start_call =
+      [update, kind, time, resumable = ResumableWrite({write.ids, write.values, write.versions}),
+       incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part, Duration deadline,
+                                             StatusCallback on_complete) mutable {
+        const auto written = part.binding->get_written_table();
+        const TableSpec& spec = written.second == 0 ? *part.spec : *written.first;
+        if (update) update->state_table = part.state_spec ? part.state_spec->id : written.second;
+        const auto start_write = [&](const ResumableWrite::Rows& rows, StatusCallback on_result) {
+          if (spec.is_keyed()) {
+            return core.write_keys(
+                spec,
+                {kind, rows.ids, rows.inputs, rows.versions, incarnation, time, update.value_or(RowUpdate{})},
+                deadline, std::move(on_result));
+          }
+          return update ? core.update_rows(spec, *update, rows.ids, rows.inputs, rows.versions, deadline,
+                                           std::move(on_result), incarnation)
+                        : core.write_rows(spec, kind, rows.ids, rows.inputs, 0, rows.versions, deadline,
+                                          std::move(on_result), incarnation);
+        };
+        return resumable.start_attempt(start_write, std::move(on_complete));
+      };
   return {.start_call = std::move(start_call),
           .table = get_origin_id(*table.binding),
           .ids = write.ids,
@@ -192,10 +218,24 @@ Operation submit_compare_and_set(TableWrite write, uint64_t expected_version, Ca
   std::ranges::fill(write.versions, 0);
   if (Status status = check_writable(*table.binding); !status.ok())
     return fail_operation(std::move(status), options.on_complete);
+  if (const std::shared_ptr<const TableSpec> spec = table.binding->get_spec(); spec->parent_id != 0)
+    return fail_operation(refuse_write(*spec, "optimizer state accepts only put"), options.on_complete);
   std::shared_ptr<const void> input_copy = copy_input(write);
   auto start_call = [expected_version, row = write.values, versions = write.versions,
                      incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part,
                                                            Duration deadline, StatusCallback on_complete) {
+    if (part.spec->is_keyed()) {
+      return core.write_keys(*part.spec,
+                             {WriteKind::kCompareAndSet,
+                              part.ids,
+                              row,
+                              versions,
+                              incarnation,
+                              get_write_time(),
+                              {},
+                              expected_version},
+                             deadline, std::move(on_complete));
+    }
     return core.write_rows(*part.spec, WriteKind::kCompareAndSet, part.ids, row, expected_version, versions,
                            deadline, std::move(on_complete), incarnation);
   };

@@ -39,6 +39,14 @@ Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, st
       options);
 }
 
+Operation Table::delete_rows_async(std::span<const int64_t> keys, CallOptions options) const {
+  return submit_write(*this, WriteType::kDelete, keys, {}, options, /*is_blocking=*/false);
+}
+
+Status Table::delete_rows(std::span<const int64_t> keys, CallOptions options) const {
+  return submit_write(*this, WriteType::kDelete, keys, {}, options, /*is_blocking=*/true).wait();
+}
+
 Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallOptions options) const {
   return get_async(ids, rows, std::move(options)).wait();
 }

@@ -63,7 +63,7 @@ std::pair<std::shared_ptr<const TableSpec>, TableId> TableBinding::get_written_t
 }
 
 TableInfo make_table_info(const TableSpec& table) {
-  return {table.name, table.options, table.is_snapshot(),
+  return {table.name, table.get_user_options(), table.is_snapshot(),
           table.pool_name.empty() ? kDefaultPoolName : table.pool_name};
 }
 
@@ -87,6 +87,10 @@ Status TableBinding::update_entry(const std::vector<TableSpec>& tables,
   if (table == tables.end())
     return {ErrorCode::kNotFound, fmt::format("table '{}' no longer exists", spec_->name)};
   const TableOptions& options = table->options;
+  if (options.key_type != spec_->options.key_type) {
+    return {ErrorCode::kNotFound,
+            fmt::format("table '{}' was replaced by one with another key type; open it again", spec_->name)};
+  }
   if (options.dimension != spec_->options.dimension || options.data_type != spec_->options.data_type) {
     return {ErrorCode::kNotFound,
             fmt::format("table '{}' was replaced by one with rows of {} {}; open it again", spec_->name,
@@ -106,13 +110,14 @@ Status TableBinding::update_entry(const std::vector<TableSpec>& tables,
 }
 
 bool requires_larger_table(const TableSpec& table, std::span<const int64_t> ids) {
+  if (table.is_keyed()) return false;
   uint64_t max_id = 0;
   for (const int64_t id : ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
   return max_id >= table.options.row_count && max_id < kMaxRowCount;
 }
 
 bool has_added_row(const TableSpec& table, std::span<const int64_t> ids) {
-  return !table.extents.empty() && std::ranges::any_of(ids, [&](int64_t id) {
+  return !table.is_keyed() && !table.extents.empty() && std::ranges::any_of(ids, [&](int64_t id) {
     return std::cmp_greater_equal(id, table.get_base_row_count()) &&
            std::cmp_less(id, table.options.row_count);
   });

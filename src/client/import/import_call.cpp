@@ -32,8 +32,9 @@ void ImportCall::start() {
   spec_.state = TableState::kImporting;
   spec_.creation_id = context_.runtime.generate_random() | 1U;
   if (part_.index != 0) return submit_command(ListTables{});
-  submit_command(
-      BeginImport{{spec_.name, spec_.options, spec_.creation_id, spec_.pool_name}, spec_.replaces_existing});
+  submit_command(BeginImport{{spec_.name, spec_.options, spec_.creation_id, spec_.pool_name},
+                             spec_.replaces_existing,
+                             source_.keys.size()});
 }
 
 // If this fails too, the table's lease ends.

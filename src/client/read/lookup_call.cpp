@@ -136,7 +136,8 @@ void LookupCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
   const TableLookup& lookup = get_lookup(target);
   const Version version = attempt.trailer.version;
   uint32_t index = target.index;
-  if (version == 0) {
+  // A keyed table's unwritten_rows applies to its keys.
+  if (version == 0 && !get_table(target.item.table_index).spec.is_keyed()) {
     const TableSpec& table = get_table(target.item.table_index).spec;
     if (table.options.unwritten_rows == UnwrittenRows::kError && unwritten_status_.ok()) {
       unwritten_status_ = {ErrorCode::kUnwrittenRow,

@@ -480,7 +480,8 @@ void GroupWriter::handle_refusal(Batches::iterator entry, ServerId server, const
       batch.source->get_operation().expected_version < result.version) {
     return fail_batch(entry, std::move(status));
   }
-  if (result.code == ReplyCode::kTableMoved) return fail_batch(entry, std::move(status));
+  if (result.code == ReplyCode::kTableMoved || result.code == ReplyCode::kPreconditionFailed)
+    return fail_batch(entry, std::move(status));
   if (batch.server != server) return;  // The answer to an earlier attempt.
   if (batch.duplicate_count > 0) {     // The other answers may remove the doubt.
     --batch.duplicate_count;

@@ -31,7 +31,7 @@ WriteCall::WriteCall(ClientContext& context, const GroupClients& groups,
                  .expected_version = arguments.expected_version,
                  .update = arguments.update,
                  .incarnation = arguments.incarnation},
-      input_bytes_(operation_.get_input_bytes(table_->spec.options)) {}
+      input_bytes_(operation_.get_input_bytes(table_->spec)) {}
 
 Status WriteCall::validate_arguments() const {
   const DataType data_type = table_->spec.options.data_type;
@@ -94,11 +94,23 @@ RowWrite WriteCall::make_row_write(uint32_t index) const {
   return {.row = row, .input_hash = hash_row_content(table_->spec.id, row, input), .input = input};
 }
 
+std::string WriteCall::describe_row(uint32_t index) const {
+  const TableSpec& table = table_->spec;
+  if (!table.is_keyed()) return fmt::format("row {} of table '{}'", arguments_.ids[index], table.name);
+  if (arguments_.kind == WriteKind::kSwapPage) return fmt::format("the index of table '{}'", table.name);
+  return fmt::format("key {} of table '{}'",
+                     read_keyed_input(arguments_.rows.subspan(index * input_bytes_)).key, table.name);
+}
+
 Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) const {
-  if (result.code == ReplyCode::kBusy) return {};
-  const std::string row = fmt::format("row {} of table '{}'", arguments_.ids[index], table_->spec.name);
+  if (result.code == ReplyCode::kBusy || result.code == ReplyCode::kPreconditionFailed) return {};
+  const std::string row = describe_row(index);
   switch (result.code) {
     case ReplyCode::kVersionMismatch:
+      if (table_->spec.is_keyed()) {
+        return {ErrorCode::kVersionMismatch,
+                fmt::format("{} does not have expected_version {}", row, arguments_.expected_version)};
+      }
       return {ErrorCode::kVersionMismatch, fmt::format("{} has version {}, but expected_version is {}", row,
                                                        result.version, arguments_.expected_version)};
     case ReplyCode::kUnwrittenRow:

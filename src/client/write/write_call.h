@@ -40,6 +40,7 @@ class WriteCall final : public Call, private WriteSource {
   Status get_abort_status(Status cause) const override;
 
   Status validate_arguments() const;
+  std::string describe_row(uint32_t index) const;
 
   ClientContext& context_;
   const GroupClients& groups_;

@@ -285,6 +285,7 @@ bool Primary::admit_row(Row& row, Duration now) {
 // already.
 bool Primary::can_put_blindly(const Row& row) const {
   return row.writes.front().request->operation.kind == WriteKind::kPut &&
+         !context_.state.get_tables().find_table(row.key.table)->spec.is_keyed() &&
          context_.environment.layout->get_parameters().is_replicated &&
          context_.session.has_ended_earlier_epochs() && context_.state.get_unreachable().empty() &&
          !context_.state.get_ledger().has_committed_delta(row.key);

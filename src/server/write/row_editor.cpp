@@ -1,14 +1,8 @@
 #include "server/write/row_editor.h"
 
-#include "protocol/row_record.h"
 #include "protocol/row_values.h"
 
 namespace batchstore {
-namespace {
-
-MutableBytes get_content(MutableBytes record) { return record.first(record.size() - sizeof(RowTrailer)); }
-
-}  // namespace
 
 void RowEditor::start_edit(const TableEntry& table, uint64_t row, RowRecords& records) {
   options_ = &table.spec.options;
@@ -33,26 +27,34 @@ void RowEditor::apply_write(QueuedWrite& write, Version new_version) {
     result.version = earlier_attempt->version;
     return;
   }
-  result.code = change_records(write.request->operation, write.input, new_version);
+  const WriteOperation& operation = write.request->operation;
+  const bool is_keyed = options_->key_type != KeyType::kRowId;
+  result.code = is_keyed ? change_keyed_records(operation, write.input, new_version)
+                         : change_records(operation, write.input, new_version,
+                                          {row_, version_, get_content(records_->record)});
   if (result.code == ReplyCode::kOk) {
     version_ = new_version;
     applied.push_back({result.request_id, version_});
   }
-  result.version = version_;
+  // A deletion returns a key to version 0, so such a mismatch must not settle the delayed attempts.
+  const bool may_match_later =
+      is_keyed && result.code == ReplyCode::kVersionMismatch && operation.expected_version == 0;
+  result.version = may_match_later ? Version{} : version_;
 }
 
-ReplyCode RowEditor::change_records(const WriteOperation& operation, Bytes input, Version new_version) {
-  const MutableBytes content = get_content(records_->record);
-  if (operation.kind == WriteKind::kCompareAndSet && operation.expected_version != version_) {
+ReplyCode RowEditor::change_records(const WriteOperation& operation, Bytes input, Version new_version,
+                                    const UserRow& row) {
+  const MutableBytes content = row.content;
+  if (operation.kind == WriteKind::kCompareAndSet && operation.expected_version != row.version) {
     return ReplyCode::kVersionMismatch;
   }
   if (operation.kind == WriteKind::kPut || operation.kind == WriteKind::kCompareAndSet) {
     std::ranges::copy(input, content.begin());
     return ReplyCode::kOk;
   }
-  if (version_ == 0) {
+  if (row.version == 0) {
     if (options_->unwritten_rows == UnwrittenRows::kError) return ReplyCode::kUnwrittenRow;
-    fill_initial_content(*options_, row_, content);
+    fill_initial_content(*options_, row.id, content);
   }
   if (operation.kind == WriteKind::kAdd) {
     add_row_content(options_->data_type, content, input);
@@ -62,7 +64,7 @@ ReplyCode RowEditor::change_records(const WriteOperation& operation, Bytes input
   BATCHSTORE_CHECK(!uses_state || operation.get_state_table() == records_->state_table);
   if (!apply_row_update(*options_, operation.update, mix_bits(row_) + new_version, input, content,
                         uses_state ? get_content(records_->state_record) : MutableBytes())) {
-    if (version_ == 0) std::ranges::fill(content, std::byte{0});
+    if (row.version == 0) std::ranges::fill(content, std::byte{0});
     return ReplyCode::kNonFinite;
   }
   has_changed_state_ |= uses_state;

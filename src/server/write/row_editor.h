@@ -5,6 +5,7 @@
 
 #include "node/table_directory.h"
 #include "protocol/replication_messages.h"
+#include "protocol/row_record.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore {
@@ -63,7 +64,23 @@ class RowEditor {
   void clear_deltas() { deltas_.clear(); }
 
  private:
-  ReplyCode change_records(const WriteOperation& operation, Bytes input, Version new_version);
+  // The row as its users see it.
+  struct UserRow {
+    uint64_t id = 0;
+    Version version = 0;
+    MutableBytes content;
+  };
+
+  ReplyCode change_records(const WriteOperation& operation, Bytes input, Version new_version,
+                           const UserRow& row);
+  // These are in keyed_row_editor.cpp.
+  ReplyCode change_keyed_records(const WriteOperation& operation, Bytes input, Version new_version);
+  ReplyCode delete_keyed_row(const KeyedInput& input);
+  ReplyCode write_keyed_row(const WriteOperation& operation, const KeyedInput& input, Bytes value,
+                            Version new_version);
+  static MutableBytes get_content(MutableBytes record) {
+    return record.first(record.size() - sizeof(RowTrailer));
+  }
   // Unless images are used, it consumes `old_record`.
   RowDelta& add_delta(const RowKey& key, MutableBytes record, Buffer& old_record);
 

@@ -75,7 +75,7 @@ void RowLoader::start_coded_reads() {
     read.table.options.unwritten_rows = UnwrittenRows::kZeros;
     for (const Load& load : read.loads) read.ids.push_back(static_cast<int64_t>(load.row));
     read.versions.resize(read.ids.size());
-    read.contents.resize(read.ids.size() * get_row_bytes(read.table.options));
+    read.contents.resize(read.ids.size() * get_stored_row_bytes(read.table));
     start_coded_read(std::move(owner));
   }
 }

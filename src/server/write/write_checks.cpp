@@ -42,8 +42,9 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
   // attempt.
   const ReplyCode code = check_table_version(table->spec, operation);
   if (code != ReplyCode::kOk && code != ReplyCode::kTableMoved) return code;
+  const WriteKind last_kind = table->spec.is_keyed() ? WriteKind::kSwapPage : WriteKind::kUpdate;
   // A state table is written only through its parent's rows, whose queues order its writes.
-  if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > WriteKind::kUpdate ||
+  if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > last_kind ||
       (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {
     return ReplyCode::kInvalidArgument;
   }
@@ -53,7 +54,7 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
 
 ReplyCode check_write(const ServerContext& context, const WriteOperation& operation, const RowWrite& write) {
   const TableEntry& table = *context.state.get_tables().find_table(operation.table);
-  if (write.input.size() != operation.get_input_bytes(table.spec.options) ||
+  if (write.input.size() != operation.get_input_bytes(table.spec) ||
       write.input_hash != hash_row_content(operation.table, write.row, write.input)) {
     return ReplyCode::kInvalidArgument;
   }

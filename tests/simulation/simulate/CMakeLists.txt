@@ -28,7 +28,7 @@ if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
 endif()
 # At most about 1 seed in 70 reaches each of these, so only a long run requires them. Any other probe needs 1 in 50.
 set(rare_probes catalog.overtaken_request catch_up.peer_copies_checked client.verification_failed
-                coordinator.lease_expired migration.pause_ended_early
+                coordinator.lease_expired keyed.lookup_spans_restore migration.pause_ended_early
                 primary.load_from_later_epoch server.old_fence_refused
                 snapshot.copied_before_repair server.partial_decode_awaits_own_disk storage.direct_read storage.stale_slot)
 add_small_simulation(--count 500 --require-probes --optional-probes ${rare_probes})

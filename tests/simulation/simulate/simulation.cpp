@@ -67,7 +67,7 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, ClusterExpansion& 
   ClientNode& client = cluster.clients[random.draw_index(cluster.clients.size())];
   if (!cluster.wait_until_in_sync(kRecoveryTimeout) || !workload.check_snapshots(client) ||
       !check_all_rows(cluster, client) || !workload.check_optimizer_state(client) ||
-      !workload.check_writes_succeed()) {
+      !workload.check_keys(client) || !workload.check_writes_succeed()) {
     return false;
   }
   faults.restart_corrupted_servers();
@@ -96,7 +96,8 @@ bool finish_group_removal(SimulatedCluster& cluster, Workload& workload,
   removal.remove_nodes();
   run_faults(cluster, cluster.world.events.get_random().draw_duration(1s, 3s));
   return workload.stop_workers() && check_stored_symbols(cluster, client) &&
-         workload.check_optimizer_state(client) && workload.check_writes_succeed();
+         workload.check_optimizer_state(client) && workload.check_keys(client) &&
+         workload.check_writes_succeed();
 }
 
 // Stops a minority of each group's first members before the first epoch. An import could exceed the eviction
@@ -151,7 +152,7 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   spdlog::info("seed {}: {}", seed, describe_options(cluster_options));
   draw_environment(cluster);
   Random& random = cluster.world.events.get_random();
-  Workload workload(cluster, /*uses_optimizer_state=*/seed % 4 == 3);
+  Workload workload(cluster, /*uses_optimizer_state=*/seed % 4 == 3, /*uses_keys=*/seed % 4 == 2);
   ClusterExpansion expansion(cluster);
   DiskArchive archive;
   using enum FaultMode;

@@ -18,7 +18,9 @@ void SnapshotWorkload::start_step(ClientNode& client, const std::vector<Recorded
   Step step{client, timeout, std::move(on_complete)};
   if (restore_) return continue_restore(std::move(step));
   std::vector<TableSpec> stored = cluster_.get_catalog().tables;
-  std::erase_if(stored, [](const TableSpec& table) { return !table.is_snapshot() || table.is_temporary(); });
+  std::erase_if(stored, [](const TableSpec& table) {
+    return !table.is_snapshot() || table.is_temporary() || table.is_keyed();
+  });
   if (snapshots_.empty() || stored.empty() || random_.draw_boolean(0.3)) {
     if (std::ssize(stored) < kMaxSnapshotCount) return start_creation(tables, std::move(step));
     return start_drop(random_.draw_element(stored), std::move(step));

@@ -67,7 +67,7 @@ bool is_permitted_write_result(const Status& status, const RecordedTable& table,
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
+Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state, bool uses_keys)
     : cluster_(cluster), random_(cluster.world.events.get_random()) {
   // A write costs one log record per holder, so large codes get fewer writes.
   const double fan_out = cluster.layout->get_parameters().write_fan_out;
@@ -115,6 +115,15 @@ Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
     workers_.push_back({.client = &cluster.clients.front(), .max_think_time = 1s, .publishes_names = true});
     for (int count = 0; count < 2; ++count)
       workers_.push_back({.client = &cluster.clients[1], .max_think_time = 100ms, .follows_names = true});
+  }
+  if (uses_keys) {
+    keys_.emplace(cluster, has_migrations_);
+    ClientNode& small_cache_client = cluster.add_client({.cache_bytes = 0, .index_cache_bytes = 300});
+    for (ClientNode* client :
+         {&cluster.clients[0], &cluster.clients[0], &cluster.clients[1], &small_cache_client})
+      workers_.push_back({.client = client,
+                          .max_think_time = max_think_time * static_cast<int>(1 + fan_out / 16),
+                          .uses_keys = true});
   }
   if (!uses_optimizer_state) return;
   state_.emplace(cluster, has_migrations_);
@@ -173,6 +182,11 @@ void Workload::schedule_call(Worker& worker) {
     if (worker.uses_optimizer_state) {
       worker.call = state_->start_call(*worker.client, timeout,
                                        [this, &worker](const Status&) { schedule_call(worker); });
+      return;
+    }
+    if (worker.uses_keys) {
+      worker.call = keys_->start_call(*worker.client, timeout, options_.must_reads_succeed,
+                                      [this, &worker](const Status&) { schedule_call(worker); });
       return;
     }
     if (worker.manages_snapshots) {

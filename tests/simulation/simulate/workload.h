@@ -1,9 +1,10 @@
 // Closed-loop workers that read and write hot rows and hot stripes, one that creates, imports and drops
 // tables, one that uses snapshots, one that migrates tables, one that removes a group, and some that use an
-// optimizer state.
+// optimizer state or a keyed table.
 #pragma once
 
 #include "simulation/simulate/group_removal.h"
+#include "simulation/simulate/keyed_workload.h"
 #include "simulation/simulate/name_workload.h"
 #include "simulation/simulate/snapshot_workload.h"
 #include "simulation/simulate/state_workload.h"
@@ -20,7 +21,7 @@ struct WorkloadOptions {
 
 class Workload {
  public:
-  Workload(SimulatedCluster& cluster, bool uses_optimizer_state);
+  Workload(SimulatedCluster& cluster, bool uses_optimizer_state, bool uses_keys);
 
   // Creates or imports a table on a cluster without faults. Returns false after a violation.
   bool add_initial_table(bool is_imported);
@@ -31,6 +32,7 @@ class Workload {
   // Writes once to hot rows of each table. Each write must succeed.
   bool check_writes_succeed();
   bool check_optimizer_state(ClientNode& client) { return !state_ || state_->check_rows(client); }
+  bool check_keys(ClientNode& client) { return !keys_ || keys_->check_keys(client); }
   bool check_snapshots(ClientNode& client) { return snapshots_.check_snapshots(client); }
   bool check_snapshot_symbols(ClientNode& client) { return snapshots_.check_symbols(client); }
 
@@ -58,6 +60,7 @@ class Workload {
     bool follows_names = false;
     bool migrates_tables = false;
     bool removes_group = false;
+    bool uses_keys = false;
     std::vector<const RecordedTable*> tables;  // Of the read or write in progress.
   };
   struct Target {
@@ -99,6 +102,7 @@ class Workload {
                                 });
                               }};
   std::optional<StateWorkload> state_;
+  std::optional<KeyedWorkload> keys_;
   std::optional<GroupRemoval> removal_;
   NameWorkload names_{cluster_};
   std::vector<uint64_t> dropped_tables_;  // By origin id.

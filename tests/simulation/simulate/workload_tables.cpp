@@ -19,7 +19,8 @@ bool Workload::add_initial_table(bool is_imported) {
       },
       2 * kRecoveryTimeout);
   if (!status.ok()) cluster_.monitor.report_violation("a new table failed without faults: " + status.message);
-  return status.ok() && (!state_ || state_->create_tables(cluster_.clients.front()));
+  return status.ok() && (!state_ || state_->create_tables(cluster_.clients.front())) &&
+         (!keys_ || keys_->create_tables(cluster_.clients.front()));
 }
 
 void Workload::start_new_table(ClientNode& client, bool is_imported, Duration timeout,
@@ -87,7 +88,8 @@ void Workload::start_migration(Worker& worker, const Target& target) {
   if (random_.draw_boolean(0.5)) {
     for (Target& other : targets_) adopt_migration(cluster_.get_catalog(), other.table->spec);
   }
-  const TableSpec& spec = state_ && random_.draw_boolean(0.5) ? state_->get_table() : target.table->spec;
+  TableSpec spec = state_ && random_.draw_boolean(0.5) ? state_->get_table() : target.table->spec;
+  if (keys_ && random_.draw_boolean(0.5)) spec = keys_->get_table();
   const std::string pool_name = cluster_.config.get_pool(cluster_.draw_active_pool()).pool_name;
   const Duration cancel_time =
       cluster_.world.events.get_time() +
@@ -146,7 +148,9 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
-    if (NameWorkload::owns_table(spec) || (state_ && state_->owns_table(spec))) continue;
+    if (NameWorkload::owns_table(spec) || KeyedWorkload::owns_table(spec) ||
+        (state_ && state_->owns_table(spec)))
+      continue;
     if (is_published(spec.state) && !spec.is_snapshot() && !spec.has_moved()) add_target_once(spec);
   }
 }
