@@ -21,7 +21,7 @@ import time
 from collections.abc import Callable, Generator
 from pathlib import Path
 
-from reporting.processes import Result, run_cluster, run_command
+from reporting.processes import BenchmarkError, Result, run_cluster, run_command
 
 INTERVAL_SECONDS = 0.1  # Of bench's timeline.
 STABLE_INTERVAL_COUNT = 10
@@ -169,7 +169,7 @@ class Cluster:
         command = [*self.bench_command, *load.options.split(), "--cache-bytes", 0, "--timeline", "--json"]
         command += ["--workers", math.ceil(load.worker_count * scale * share), "--timeout", 5]
         command += ["--rate", load.rate * scale * share, "--seconds", seconds, "--start-at", start_time]
-        command += ["--warmup", WARMUP_SECONDS] * is_warm
+        command += ["--warmup", WARMUP_SECONDS, "--warmup-in-flight", 1] * is_warm
         if has_updates:
             command += ["--update-rate", load.update_rate * scale]
             command += ["--update-batch", load.update_rate // UPDATE_CALLS_PER_SECOND]
@@ -241,7 +241,12 @@ def measure_case(cluster: Cluster, name: str, start_delay: float) -> str:
             for fault, node in faults:
                 active_faults.enter_context(fault(node))
             time.sleep(max(0, start_time + RUN_SECONDS - time.time()))
-        reports = [json.loads(bench.communicate()[0]) for bench in benches]
+        outputs = [bench.communicate()[0] for bench in benches]
+    if not all(outputs):
+        raise BenchmarkError(
+            f"bench printed no report; if it started late, raise --start-delay above {start_delay}"
+        )
+    reports = list(map(json.loads, outputs))
     cluster.restore_nodes()
     is_replaced = cluster.find_leader()["name"] != leader["name"]
     return f"{describe_reports(reports, start_time, cluster.load.bound_ms)} replaced={is_replaced:d}"
@@ -255,8 +260,9 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="of the rows, the clients and their rates")
     parser.add_argument("--servers", type=int, help="default: those of the load")
+    parser.add_argument("--read-budget", type=int, help="default: that of the load")
     parser.add_argument(
-        "--start-delay", type=float, default=7, help="seconds for the clients' start and warm-up"
+        "--start-delay", type=float, default=8, help="seconds for the clients' start and warm-up"
     )
     parser.add_argument("--dir", default="/dev/shm", help="parent of the temporary data directory")
     options = parser.parse_args()
@@ -268,7 +274,7 @@ def main() -> None:
         parser.error(
             f"the cases {' and '.join(sorted(FIREWALL_CASES))} need a network namespace with only lo"
         )
-    layout = ["--servers", load.server_count, "--read-budget", load.read_budget]
+    layout = ["--servers", load.server_count, "--read-budget", options.read_budget or load.read_budget]
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as directory,
         run_cluster(options.executable, directory, layout),
