@@ -54,6 +54,8 @@ class File {
   virtual absl::Status truncate(uint64_t size) = 0;
   // Starts to write dirty pages to the device, without making them durable. A `size` of 0 means to the end.
   virtual void start_writeback(uint64_t offset, uint64_t size) = 0;
+  // Waits until the device has taken the pages of a range whose writeback has started. Fails like sync.
+  virtual absl::Status wait_for_writeback(uint64_t offset, uint64_t size) = 0;
   // Makes the content and size durable, but not the directory entry.
   virtual absl::Status sync() = 0;
 };

@@ -130,6 +130,13 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
+  // The next sync would not report an error again.
+  absl::Status wait_for_writeback(uint64_t offset, uint64_t size) override {
+    const int result = ::sync_file_range(descriptor_.get(), static_cast<off_t>(offset),
+                                         static_cast<off_t>(size), SYNC_FILE_RANGE_WAIT_BEFORE);
+    return result == 0 || errno == ENOSYS ? absl::OkStatus() : make_sync_error(path_);
+  }
+
   absl::Status sync() override {
     return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_sync_error(path_);
   }

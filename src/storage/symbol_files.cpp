@@ -15,7 +15,10 @@ namespace {
 // Keeps the device busy during an import, and the final sync short. Small, because hundreds of servers may
 // share the device, and each receives only a few megabytes of a small table.
 constexpr uint64_t kImportWritebackBytes = uint64_t{512} << 10U;
-// Larger, because logged slots are often rewritten, and their writeback competes with the log's syncs.
+// The log's syncs queue behind these bytes at the device.
+constexpr uint64_t kMaxActiveWritebackBytes = uint64_t{8} << 20U;
+// Exceeds kImportWritebackBytes, because logged slots are often rewritten, and their writeback competes with
+// the log's syncs.
 constexpr uint64_t kLoggedWritebackBytes = uint64_t{8} << 20U;
 constexpr uint64_t kMaxMergedBytes = uint64_t{256} << 10U;
 
@@ -150,6 +153,7 @@ absl::Status SymbolFiles::write_imported_runs(std::span<const std::shared_ptr<Sl
     BATCHSTORE_RETURN_IF_ERROR(
         deferred_writes_.write_range(*file, run->slot_location, run->slots, write_file));
     schedule_import_writeback(*run);
+    BATCHSTORE_RETURN_IF_ERROR(limit_import_writeback());
   }
   return absl::OkStatus();
 }
@@ -239,8 +243,21 @@ void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
   for (const auto& [location, size] : std::exchange(imported_ranges_, {})) {
     if (const std::shared_ptr<File> file = find_open_file(location.segment)) {
       file->start_writeback(location.offset, size);
+      writeback_ranges_.emplace_back(location, size);
+      writeback_bytes_ += size;
     }
   }
+}
+
+absl::Status SymbolFiles::limit_import_writeback() {
+  while (writeback_bytes_ > kMaxActiveWritebackBytes) {
+    const auto [location, size] = writeback_ranges_.front();
+    writeback_ranges_.pop_front();
+    writeback_bytes_ -= size;
+    if (const std::shared_ptr<File> file = find_open_file(location.segment))
+      BATCHSTORE_RETURN_IF_ERROR(file->wait_for_writeback(location.offset, size));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status SymbolFiles::sync_files() {

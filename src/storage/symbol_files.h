@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "storage/deferred_writes.h"
@@ -76,6 +77,7 @@ class SymbolFiles {
   // Stops at the first block that is still unreadable, because a failing read may take seconds.
   absl::Status retry_deferred_writes();
   void schedule_import_writeback(const SlotRun& run);
+  absl::Status limit_import_writeback();
 
   const StoreDirectory directory_;
   const size_t max_open_files_;
@@ -94,6 +96,9 @@ class SymbolFiles {
   // The start and size of each range of imported buckets whose writeback has not started.
   std::vector<std::pair<FileLocation, uint64_t>> imported_ranges_;
   uint64_t imported_range_bytes_ = 0;
+  // Likewise, oldest first, for those whose writeback has started and may not have ended.
+  std::deque<std::pair<FileLocation, uint64_t>> writeback_ranges_;
+  uint64_t writeback_bytes_ = 0;
 };
 
 }  // namespace batchstore::storage

@@ -88,6 +88,10 @@ class SimulatedFile final : public File {
 
   void start_writeback(uint64_t /*offset*/, uint64_t /*size*/) override {}
 
+  absl::Status wait_for_writeback(uint64_t /*offset*/, uint64_t /*size*/) override {
+    return absl::OkStatus();
+  }
+
   absl::Status sync() override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(0));
     ++disk_.sync_count;
