@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "io/tcp_network.h"
 #include "protocol/import_part_messages.h"
 #include "tensor_file/table_transfer.h"
@@ -22,6 +24,30 @@ void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
 void add_pool_option(CLI::App& command, std::string& pool) {
   command.add_option("--pool", pool,
                      "The pool that stores the table (default: \"default\", or the first pool)");
+}
+
+void add_unwritten_rows_options(CLI::App& command, TableOptions& options) {
+  const auto set_unwritten_rows = [&options](const std::string& name) {
+    options.unwritten_rows = static_cast<UnwrittenRows>(std::ranges::find(kUnwrittenRowsNames, name) -
+                                                        kUnwrittenRowsNames.begin());
+  };
+  command
+      .add_option_function<std::string>("--unwritten-rows", set_unwritten_rows,
+                                        "A row's value before its first write")
+      ->default_str(kUnwrittenRowsNames.front())
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kUnwrittenRowsNames.begin(), kUnwrittenRowsNames.end())));
+  command.add_option("--initial-seed", options.initial_seed, "Seed of random initial values")
+      ->capture_default_str();
+  command.add_option("--initial-scale", options.initial_scale, "Bound of random initial values")
+      ->capture_default_str();
+  command.parse_complete_callback([&command, &options] {
+    for (const char* name : {"--initial-seed", "--initial-scale"}) {
+      if (command.count(name) != 0 && options.unwritten_rows != UnwrittenRows::kRandom) {
+        throw CLI::RequiresError(name, "--unwritten-rows random");
+      }
+    }
+  });
 }
 
 CLI::Option* add_part_option(CLI::App& command, ImportPart& part) {

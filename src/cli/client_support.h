@@ -1,6 +1,7 @@
 // What the commands that use the client library share.
 #pragma once
 
+#include <array>
 #include <chrono>
 
 #include "batchstore/client.h"
@@ -26,6 +27,12 @@ void add_connection_options(CLI::App& command, ConnectionArguments& arguments);
 
 // Adds --pool.
 void add_pool_option(CLI::App& command, std::string& pool);
+
+// In the order of UnwrittenRows.
+inline constexpr std::array<const char*, 3> kUnwrittenRowsNames = {"zeros", "random", "error"};
+
+// Adds --unwritten-rows, --initial-seed and --initial-scale.
+void add_unwritten_rows_options(CLI::App& command, TableOptions& options);
 
 // Adds --part.
 CLI::Option* add_part_option(CLI::App& command, ImportPart& part);

@@ -1,4 +1,4 @@
-// batchstore table list, describe, create, resize, rename, migrate, snapshot, restore and drop.
+// batchstore table and its subcommands.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -8,12 +8,10 @@
 #include "cli/transfer_progress.h"
 #include "config/cluster_config.h"
 #include "protocol/row_values.h"
+#include "tensor_file/batch_sizer.h"
 
 namespace batchstore {
 namespace {
-
-// In the order of UnwrittenRows.
-constexpr std::array<const char*, 3> kUnwrittenRowsNames = {"zeros", "random", "error"};
 
 struct TableArguments {
   ConnectionArguments connection;
@@ -23,7 +21,8 @@ struct TableArguments {
   bool replaces_existing = false;
   TableOptions options;
   std::string data_type = "float32";
-  std::string unwritten_rows = "zeros";
+  std::filesystem::path keys_path;
+  double max_age_seconds = 0;
   bool prints_json = false;
   bool cancels_migration = false;
 };
@@ -42,6 +41,7 @@ nlohmann::ordered_json describe_table(const TableInfo& table) {
     description["initial_seed"] = options.initial_seed;
     description["initial_scale"] = options.initial_scale;
   }
+  if (options.key_type == KeyType::kUint64) description["key_type"] = "uint64";
   if (table.is_snapshot) description["is_snapshot"] = true;
   if (!table.destination_pool.empty()) description["destination_pool"] = table.destination_pool;
   return description;
@@ -65,8 +65,9 @@ void run_list(TableArguments& arguments) {
   for (const auto& [name, options, is_snapshot, pool, destination_pool] : tables) {
     const std::string migration =
         destination_pool.empty() ? "" : fmt::format("  (migrating to {})", destination_pool);
+    const std::string label = options.key_type == KeyType::kUint64 ? name + "  (keyed)" : name;
     fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
-               format_pool(pool), is_snapshot ? name + "  (snapshot)" : name + migration);
+               format_pool(pool), label + (is_snapshot ? "  (snapshot)" : migration));
   }
 }
 
@@ -83,8 +84,6 @@ void run_create(TableArguments& arguments) {
   const absl::StatusOr<DataType> data_type = parse_data_type(arguments.data_type);
   exit_on_error(data_type.status());
   arguments.options.data_type = *data_type;
-  arguments.options.unwritten_rows = static_cast<UnwrittenRows>(
-      std::ranges::find(kUnwrittenRowsNames, arguments.unwritten_rows) - kUnwrittenRowsNames.begin());
   get_value_or_exit(
       connect_or_exit(arguments.connection).create_table(arguments.name, arguments.options, arguments.pool));
   fmt::print("Created {}\n", arguments.name);
@@ -122,6 +121,33 @@ void run_resize(TableArguments& arguments) {
   fmt::print("Resized {} to {} rows\n", arguments.name, arguments.options.row_count);
 }
 
+void run_count(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  fmt::print("{}\n", get_value_or_exit(table.count_rows()));
+}
+
+void run_delete_rows(TableArguments& arguments) {
+  const absl::StatusOr<std::vector<int64_t>> keys = read_keys_file(arguments.keys_path);
+  exit_on_error(keys.status());
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  BatchSizer sizer(get_row_bytes(table.get_info().options));
+  for (std::span<const int64_t> remaining_keys = *keys; !remaining_keys.empty();) {
+    const size_t key_count = std::min(sizer.get_row_count(), remaining_keys.size());
+    const auto start_time = std::chrono::steady_clock::now();
+    exit_on_error(table.delete_rows(remaining_keys.first(key_count)));
+    sizer.record_completion(key_count, start_time);
+    remaining_keys = remaining_keys.subspan(key_count);
+  }
+  fmt::print("{} has none of the {} keys\n", arguments.name, keys->size());
+}
+
+void run_delete_stale_rows(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  const auto max_age =
+      std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(arguments.max_age_seconds));
+  fmt::print("Deleted {} rows of {}\n", get_value_or_exit(table.delete_stale_rows(max_age)), arguments.name);
+}
+
 void run_rename(TableArguments& arguments) {
   const IfExists if_exists = arguments.replaces_existing ? IfExists::kReplace : IfExists::kFail;
   std::vector<TableRename> renames;
@@ -152,18 +178,27 @@ void add_create_options(CLI::App& command, TableArguments& arguments) {
   command.add_option("--dim", arguments.options.dimension, "Elements per row")->required();
   command.option_defaults()->always_capture_default();
   command.add_option("--dtype", arguments.data_type, "Element type");
-  command.add_option("--unwritten-rows", arguments.unwritten_rows, "A row's value before its first write")
-      ->check(
-          CLI::IsMember(std::vector<std::string>(kUnwrittenRowsNames.begin(), kUnwrittenRowsNames.end())));
-  command.add_option("--initial-seed", arguments.options.initial_seed, "Seed of random initial values");
-  command.add_option("--initial-scale", arguments.options.initial_scale, "Bound of random initial values");
-  command.parse_complete_callback([&command, &arguments] {
-    for (const char* name : {"--initial-seed", "--initial-scale"}) {
-      if (command.count(name) != 0 && arguments.unwritten_rows != "random") {
-        throw CLI::RequiresError(name, "--unwritten-rows random");
-      }
-    }
-  });
+  const auto set_key_type = [&arguments](const std::string& name) {
+    arguments.options.key_type = name == "uint64" ? KeyType::kUint64 : KeyType::kRowId;
+  };
+  command
+      .add_option_function<std::string>(
+          "--key-type", set_key_type,
+          "With uint64, any 64-bit id is valid, and --rows is the expected key count")
+      ->default_str("row_id")
+      ->check(CLI::IsMember({"row_id", "uint64"}));
+  add_unwritten_rows_options(command, arguments.options);
+}
+
+void add_key_options(CLI::App& count, CLI::App& delete_rows, CLI::App& delete_stale_rows,
+                     TableArguments& arguments) {
+  constexpr double kMaxAgeSeconds = 1e9;
+  for (CLI::App* command : {&count, &delete_rows, &delete_stale_rows})
+    command->add_option("table", arguments.name, "The keyed table's name")->required();
+  delete_rows.add_option("--keys", arguments.keys_path, "A .npy file of the keys")->required();
+  delete_stale_rows.add_option("--max-age", arguments.max_age_seconds, "Seconds since a row's last write")
+      ->required()
+      ->check(make_range_validator(0, kMaxAgeSeconds));
 }
 
 }  // namespace
@@ -189,6 +224,11 @@ void add_table_command(CLI::App& app) {
   CLI::App* snapshot =
       add_action("snapshot", "Create read-only tables with the current rows of tables", run_snapshot);
   CLI::App* restore = add_action("restore", "Return tables to their newest snapshots", run_restore);
+  CLI::App* count = add_action("count", "Count the keys of a keyed table", run_count);
+  CLI::App* delete_rows = add_action("delete-rows", "Delete keys of a keyed table", run_delete_rows);
+  CLI::App* delete_stale_rows = add_action(
+      "delete-stale-rows", "Delete the keys that have not been written for a time", run_delete_stale_rows);
+  add_key_options(*count, *delete_rows, *delete_stale_rows, *arguments);
   for (CLI::App* command : {describe, create, drop, resize}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }

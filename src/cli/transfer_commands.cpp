@@ -54,8 +54,9 @@ void run_import(ImportArguments& arguments) {
     return import_files(client, arguments.table_name, arguments.paths, arguments.options);
   }());
   const TableOptions& options = table.get_info().options;
-  fmt::print("Imported {}: {} rows of {} {}\n", arguments.table_name, options.row_count, options.dimension,
-             get_data_type_name(options.data_type));
+  fmt::print("Imported {}: {}{} rows of {} {}\n", arguments.table_name,
+             options.key_type == KeyType::kRowId ? "" : "a keyed table for ", options.row_count,
+             options.dimension, get_data_type_name(options.data_type));
 }
 
 void run_export(ExportArguments& arguments) {
@@ -93,6 +94,12 @@ void add_import_command(CLI::App& app) {
   command.add_flag_callback(
       "--replace", [arguments] { arguments->options.if_exists = IfExists::kReplace; },
       "Atomically replace a table of this name when the import is complete");
+  CLI::Option* keys = command.add_option("--keys", arguments->options.keys_path,
+                                         "A .npy file with a 64-bit key per row, for a keyed table");
+  command.add_option("--rows", arguments->options.table_options.row_count, "The expected key count")
+      ->check(make_range_validator(1, kMaxRowCount))
+      ->needs(keys);
+  add_unwritten_rows_options(command, arguments->options.table_options);
   add_pool_option(command, arguments->options.pool);
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_import(*arguments); });

@@ -15,6 +15,7 @@ namespace batchstore {
 namespace {
 
 constexpr int kBackupVersion = 1;
+constexpr int kKeyedBackupVersion = 2;
 constexpr uint64_t kHeaderBytesPerSection = 1024;
 
 std::string get_tensor_prefix(OptimizerKind optimizer) {
@@ -44,19 +45,23 @@ TableOptions get_section_options(const TableOptions& table, OptimizerKind optimi
 
 std::string format_backup_header(const BackupHeader& header) {
   const TableOptions& options = header.options;
-  const nlohmann::json metadata = {{"version", kBackupVersion},
-                                   {"rows", options.row_count},
-                                   {"dim", options.dimension},
-                                   {"dtype", get_data_type_name(options.data_type)},
-                                   {"unwritten_rows", options.unwritten_rows},
-                                   {"initial_seed", options.initial_seed},
-                                   {"initial_scale", options.initial_scale},
-                                   {"creation_id", header.creation_id},
-                                   {"part_index", header.part.index},
-                                   {"part_count", header.part.count},
-                                   {"base_creation_id", header.base_creation_id},
-                                   {"table_hash", hash_backup_table(header)},
-                                   {"sections", header.sections}};
+  nlohmann::json metadata = {{"version", header.is_keyed() ? kKeyedBackupVersion : kBackupVersion},
+                             {"rows", options.row_count},
+                             {"dim", options.dimension},
+                             {"dtype", get_data_type_name(options.data_type)},
+                             {"unwritten_rows", options.unwritten_rows},
+                             {"initial_seed", options.initial_seed},
+                             {"initial_scale", options.initial_scale},
+                             {"creation_id", header.creation_id},
+                             {"part_index", header.part.index},
+                             {"part_count", header.part.count},
+                             {"base_creation_id", header.base_creation_id},
+                             {"table_hash", hash_backup_table(header)},
+                             {"sections", header.sections}};
+  if (header.is_keyed()) {
+    metadata["deleted_key_count"] = header.deleted_key_count;
+    metadata["key_checksum_sum"] = header.key_checksum_sum;
+  }
   nlohmann::json tensors;
   tensors["__metadata__"][kBackupMetadataKey] = metadata.dump();
   uint64_t offset = 0;
@@ -74,7 +79,13 @@ std::string format_backup_header(const BackupHeader& header) {
     add_tensor(get_keys_tensor_name(section.optimizer), section.row_count,
                {.dimension = 2, .data_type = DataType::kInt64});
   }
-  const uint64_t json_bytes = header.sections.size() * kHeaderBytesPerSection - sizeof(uint64_t);
+  if (header.is_keyed()) {
+    const TableOptions column{.dimension = 1, .data_type = DataType::kInt64};
+    add_tensor(kWriteTimesTensorName, header.sections.front().row_count, column);
+    add_tensor(kDeletedKeysTensorName, header.deleted_key_count, column);
+  }
+  const size_t block_count = header.sections.size() + (header.is_keyed() ? 1 : 0);
+  const uint64_t json_bytes = block_count * kHeaderBytesPerSection - sizeof(uint64_t);
   std::string text = tensors.dump();
   BATCHSTORE_CHECK(text.size() <= json_bytes);
   text.resize(json_bytes, ' ');
@@ -84,9 +95,10 @@ std::string format_backup_header(const BackupHeader& header) {
 absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text) try {
   BATCHSTORE_ASSIGN_OR_RETURN(const nlohmann::json metadata,
                               parse_json_object(text, "the backup's metadata"));
-  if (metadata.at("version") != kBackupVersion) {
-    return make_invalid_argument("the backup has version {}; this release reads version {}",
-                                 metadata.at("version").dump(), kBackupVersion);
+  const bool is_keyed = metadata.at("version") == kKeyedBackupVersion;
+  if (metadata.at("version") != kBackupVersion && !is_keyed) {
+    return make_invalid_argument("the backup has version {}; this release reads versions {} and {}",
+                                 metadata.at("version").dump(), kBackupVersion, kKeyedBackupVersion);
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const DataType data_type,
                               parse_data_type(metadata.at("dtype").get<std::string>()));
@@ -100,10 +112,15 @@ absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text) try {
                       .base_creation_id = metadata.at("base_creation_id"),
                       .part = {metadata.at("part_index"), metadata.at("part_count")},
                       .sections = metadata.at("sections")};
+  if (is_keyed) {
+    header.options.key_type = KeyType::kUint64;
+    header.deleted_key_count = metadata.at("deleted_key_count");
+    header.key_checksum_sum = metadata.at("key_checksum_sum");
+  }
   BATCHSTORE_RETURN_IF_ERROR(validate_table("backup", header.options));
   if (!has_valid_sections(header.sections) || metadata.at("table_hash") != hash_backup_table(header))
     return make_invalid_argument("the backup's metadata is corrupt");
-  if (is_valid_part(header.part)) return header;
+  if (is_valid_part(header.part) && (!is_keyed || header.part.count == 1)) return header;
   return make_invalid_argument("the backup's part {}/{} is invalid", header.part.index, header.part.count);
 } catch (const nlohmann::json::exception& error) {
   return make_invalid_argument("the backup's metadata is malformed: {}", error.what());
@@ -124,12 +141,18 @@ uint64_t hash_backup_table(const BackupHeader& header) {
     fields.push_back(static_cast<uint64_t>(section.optimizer));
     fields.push_back(section.is_incremental ? 1 : 0);
   }
+  if (header.is_keyed()) fields.push_back(static_cast<uint64_t>(header.options.key_type));
   return hash_bytes(std::as_bytes(std::span(fields)));
 }
 
 uint64_t compute_row_checksum(uint64_t section_hash, uint64_t id, Bytes row) {
   const uint64_t fields[] = {section_hash, id, hash_bytes(row)};
   return hash_bytes(std::as_bytes(std::span(fields)));
+}
+
+uint64_t compute_key_checksum(uint64_t table_hash, int64_t key, std::optional<int64_t> write_time) {
+  return compute_row_checksum(table_hash - 1, static_cast<uint64_t>(key),
+                              write_time ? std::as_bytes(std::span(&*write_time, 1)) : Bytes());
 }
 
 }  // namespace batchstore

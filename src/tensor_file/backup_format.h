@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <vector>
 
 #include "batchstore/optimizer.h"
@@ -11,6 +12,8 @@
 namespace batchstore {
 
 inline constexpr const char* kBackupMetadataKey = "batchstore_backup";
+inline constexpr const char* kWriteTimesTensorName = "write_times";
+inline constexpr const char* kDeletedKeysTensorName = "deleted_keys";
 
 // The rows of the table, or of one optimizer state.
 struct BackupSection {
@@ -26,6 +29,10 @@ struct BackupHeader {
   uint64_t base_creation_id = 0;  // Of the snapshot that an incremental backup follows; 0 in a full one.
   ImportPart part;
   std::vector<BackupSection> sections;  // In ascending order of `optimizer`.
+  uint64_t deleted_key_count = 0;       // Of a keyed table, since the base.
+  uint64_t key_checksum_sum = 0;        // Of compute_key_checksum, over the rows and the deleted keys.
+
+  bool is_keyed() const { return options.key_type == KeyType::kUint64; }
 };
 
 // One row of a section's keys tensor.
@@ -47,6 +54,8 @@ absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text);
 uint64_t hash_backup_table(const BackupHeader& header);
 // `section_hash` is hash_backup_table() plus the section's index.
 uint64_t compute_row_checksum(uint64_t section_hash, uint64_t id, Bytes row);
+// A deleted key has no `write_time`.
+uint64_t compute_key_checksum(uint64_t table_hash, int64_t key, std::optional<int64_t> write_time);
 
 // Returns the first of `total_count` items that belongs to part `index` of `part_count`.
 constexpr uint64_t get_part_start(uint64_t total_count, uint32_t index, uint32_t part_count) {

@@ -9,6 +9,7 @@ absl::Status BackupLayer::open_files(std::span<const BackupFile> parts, size_t s
   const OptimizerKind optimizer = header.sections[section_index].optimizer;
   table_row_count_ = header.options.row_count;
   section_hash_ = hash_backup_table(header) + section_index;
+  is_keyed_ = header.is_keyed();
   uint64_t row_count = 0;
   for (const BackupFile& part : parts) {
     row_count += part.header.sections[section_index].row_count;
@@ -18,7 +19,27 @@ absl::Status BackupLayer::open_files(std::span<const BackupFile> parts, size_t s
   if (row_count == 0) return absl::OkStatus();
   BATCHSTORE_RETURN_IF_ERROR(
       rows_.open_shards({paths_}, {{get_rows_tensor_name(optimizer)}, ShardOrder::kGiven}));
-  return keys_.open_shards({paths_}, {{get_keys_tensor_name(optimizer)}, ShardOrder::kGiven});
+  BATCHSTORE_RETURN_IF_ERROR(
+      keys_.open_shards({paths_}, {{get_keys_tensor_name(optimizer)}, ShardOrder::kGiven}));
+  return is_keyed_ ? sort_keys() : absl::OkStatus();
+}
+
+absl::Status BackupLayer::sort_keys() {
+  sorted_keys_.reserve(get_row_count());
+  for (uint64_t index = 0; index < get_row_count(); ++index) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const BackupKey key, read_key(index));
+    sorted_keys_.emplace_back(key.id, index);
+  }
+  std::ranges::sort(sorted_keys_);
+  return absl::OkStatus();
+}
+
+// A restore verifies every key of the layer, so a corrupt one cannot hide a row unnoticed.
+absl::StatusOr<bool> BackupLayer::find_keyed_row(uint64_t key, MutableBytes row) {
+  const auto entry = std::ranges::lower_bound(sorted_keys_, std::pair(key, uint64_t{0}));
+  if (entry == sorted_keys_.end() || entry->first != key) return false;
+  BATCHSTORE_RETURN_IF_ERROR(read_row(entry->second, row).status());
+  return true;
 }
 
 absl::StatusOr<BackupKey> BackupLayer::read_key(uint64_t index) {
@@ -31,11 +52,13 @@ absl::StatusOr<uint64_t> BackupLayer::read_row(uint64_t index, MutableBytes row)
   BATCHSTORE_ASSIGN_OR_RETURN(const BackupKey key, read_key(index));
   BATCHSTORE_RETURN_IF_ERROR(rows_.read_row(index, row));
   const bool has_valid_id = get_row_count() == table_row_count_ ? key.id == index : key.id < table_row_count_;
-  if (has_valid_id && key.checksum == compute_row_checksum(section_hash_, key.id, row)) return key.id;
+  if ((is_keyed_ || has_valid_id) && key.checksum == compute_row_checksum(section_hash_, key.id, row))
+    return key.id;
   return describe_corruption(index, key.id);
 }
 
 absl::StatusOr<bool> BackupLayer::find_row(uint64_t id, MutableBytes row) {
+  if (is_keyed_) return find_keyed_row(id, row);
   const uint64_t row_count = get_row_count();
   uint64_t end_index = std::min(id, row_count);
   uint64_t index = row_count == table_row_count_ ? end_index : 0;

@@ -1,4 +1,4 @@
-// Reads one section of all parts of one backup as a sequence of verified rows, in the order of their ids.
+// Reads one section of all parts of one backup as a sequence of verified rows.
 #pragma once
 
 #include "tensor_file/backup_format.h"
@@ -29,10 +29,15 @@ class BackupLayer {
 
  private:
   absl::StatusOr<BackupKey> read_key(uint64_t index);
+  absl::Status sort_keys();
+  absl::StatusOr<bool> find_keyed_row(uint64_t key, MutableBytes row);
   absl::Status describe_corruption(uint64_t index, uint64_t id) const;
 
   uint64_t table_row_count_ = 0;
   uint64_t section_hash_ = 0;
+  bool is_keyed_ = false;
+  // A keyed table's rows are in no order, so this has each key with its index, ascending.
+  std::vector<std::pair<uint64_t, uint64_t>> sorted_keys_;
   std::vector<std::filesystem::path> paths_;  // By part, like end_indexes_.
   std::vector<uint64_t> end_indexes_;
   ShardSet rows_;

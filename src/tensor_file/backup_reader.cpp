@@ -69,7 +69,8 @@ absl::Status sort_parts(std::vector<BackupFile>& parts) {
 absl::Status add_backup(std::span<const BackupFile> parts, Backup& backup) {
   const BackupHeader& header = parts.front().header;
   backup.options = header.options;
-  backup.content_hash += hash_backup_table(header);
+  backup.content_hash += hash_backup_table(header) + header.key_checksum_sum;
+  if (header.is_keyed()) BATCHSTORE_RETURN_IF_ERROR(backup.keys.apply_file(parts.front()));
   auto earlier_sections = std::exchange(backup.sections, {});
   for (size_t index = 0; index < header.sections.size(); ++index) {
     const BackupSection& section = header.sections[index];

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "tensor_file/backup_layer.h"
+#include "tensor_file/backup_keys.h"
 
 namespace batchstore {
 
@@ -33,10 +33,14 @@ class BackupRows {
 
 struct Backup {
   BackupRows& get_rows() { return sections.at(OptimizerKind::kSgd); }
+  bool is_keyed() const { return options.key_type == KeyType::kUint64; }
+  // Whether Client::import_table can create exactly the written rows.
+  bool is_importable() { return is_keyed() || get_rows().is_dense(options.row_count); }
 
   TableOptions options;
   uint64_t content_hash = 0;                     // Equal for copies of the same files.
   std::map<OptimizerKind, BackupRows> sections;  // By BackupSection::optimizer.
+  BackupKeys keys;                               // Of a keyed table.
 };
 
 // Requires each part of each backup of one chain exactly once, in any order.

@@ -24,19 +24,23 @@ struct PartProgress {
   uint64_t row_count = 0;
 };
 
-Result<Table> import_dense_rows(const Client& client, const std::string& name, Backup& backup,
-                                const ImportOptions& options) {
-  const RowSource source{.read_row =
-                             [&](uint64_t id, MutableBytes row) {
-                               return convert_file_status(backup.get_rows().find_row(id, row).status());
-                             },
-                         .on_progress =
-                             [&](uint64_t sent_count) {
-                               return !options.on_progress ||
-                                      options.on_progress(sent_count, backup.options.row_count);
-                             },
+Result<Table> import_backup_rows(const Client& client, const std::string& name, Backup& backup,
+                                 const ImportOptions& options) {
+  const std::span<const int64_t> keys = backup.keys.get_keys();
+  const uint64_t row_count = backup.is_keyed() ? keys.size() : backup.options.row_count;
+  const auto read_row = [&](uint64_t index, MutableBytes row) {
+    const uint64_t id = backup.is_keyed() ? static_cast<uint64_t>(keys[index]) : index;
+    return convert_file_status(backup.get_rows().find_row(id, row).status());
+  };
+  const auto report_progress = [&](uint64_t sent_count) {
+    return !options.on_progress || options.on_progress(std::min(sent_count, row_count), row_count);
+  };
+  const RowSource source{.read_row = read_row,
+                         .on_progress = report_progress,
                          .is_thread_safe = true,
-                         .source_id = backup.content_hash};
+                         .source_id = backup.content_hash,
+                         .keys = keys,
+                         .write_times = backup.keys.get_write_times()};
   return client.import_table(name, backup.options, source, options.part, options.if_exists, options.pool);
 }
 
@@ -56,7 +60,7 @@ class StagedRestore {
         progress_name_(staging_name_ + "-progress") {
     for (auto& [optimizer, rows] : backup.sections) {
       // A row with an optimizer state is written, so the table's entries cover those of the states.
-      if ((optimizer == OptimizerKind::kSgd) == is_dense_) continue;
+      if ((optimizer == OptimizerKind::kSgd) == is_importable_) continue;
       id_sources_.push_back(&rows);
       entry_count_ += rows.count_entries();
     }
@@ -116,10 +120,10 @@ class StagedRestore {
   }
 
   Status open_staging_table() {
-    if (!is_dense_) return open_or_create_table(staging_name_, backup_.options, staging_);
+    if (!is_importable_) return open_or_create_table(staging_name_, backup_.options, staging_);
     Result<Table> table = client_.open_table(staging_name_);
     if (table.get_status().code == ErrorCode::kNotFound)
-      table = import_dense_rows(client_, staging_name_, backup_, options_);
+      table = import_backup_rows(client_, staging_name_, backup_, options_);
     if (table.ok()) staging_ = *table;
     return table.get_status();
   }
@@ -137,7 +141,7 @@ class StagedRestore {
           optimizer == OptimizerKind::kSgd ? *staging_ : staging_->open_optimizer_state(optimizer);
       if (!table.ok()) return table.get_status();
       max_row_bytes_ = std::max<size_t>(max_row_bytes_, get_row_bytes(table->get_info().options));
-      if (optimizer != OptimizerKind::kSgd || !is_dense_)
+      if (optimizer != OptimizerKind::kSgd || !is_importable_)
         targets_.emplace(optimizer, client::bind_to_current_name(*table));
     }
     // Opening a state reads the catalog, so the handles have the name from after a concurrent rename.
@@ -222,7 +226,7 @@ class StagedRestore {
     for (size_t index = 0; index < row_count; ++index) {
       const absl::StatusOr<uint64_t> id = read_id(first_index + index);
       if (!id.ok()) return convert_file_status(id.status());
-      entry_ids.insert(*id);
+      if (!backup_.is_keyed() || backup_.keys.contains(*id)) entry_ids.insert(*id);
     }
     for (const auto& [optimizer, table] : targets_) {
       Buffer row(get_row_bytes(table.get_info().options));
@@ -312,9 +316,8 @@ class StagedRestore {
   std::optional<Table> staging_;
   std::optional<Table> progress_;
   std::optional<CatalogVersion> publication_;  // Set if another process has renamed the staging table.
-  const bool is_dense_ =
-      backup_.get_rows().is_dense(backup_.options.row_count);  // The rows are imported in bulk.
-  std::vector<BackupRows*> id_sources_;                        // The parts share the entries of these.
+  const bool is_importable_ = backup_.is_importable();  // The rows are imported in bulk.
+  std::vector<BackupRows*> id_sources_;                 // The parts share the entries of these.
   uint64_t entry_count_ = 0;
   std::map<OptimizerKind, Table>
       targets_;            // The table precedes its states, since putting a state writes the row.
@@ -336,10 +339,14 @@ Result<Table> restore_backup(const Client& client, const std::string& name,
   if (options.selection.data_type || options.selection.dimension != 0) {
     status.Update(make_invalid_argument("a backup records its dtype and shape; omit --dtype and --shape"));
   }
+  if (!options.keys_path.empty() || options.table_options != TableOptions{}) {
+    status.Update(
+        make_invalid_argument("a backup records its keys and options; omit --keys and --unwritten-rows"));
+  }
   status.Update(validate_part(options.part));
   if (!status.ok()) return convert_file_status(status);
-  if (backup.sections.size() == 1 && backup.get_rows().is_dense(backup.options.row_count))
-    return import_dense_rows(client, name, backup, options);
+  if (backup.sections.size() == 1 && backup.is_importable())
+    return import_backup_rows(client, name, backup, options);
   return StagedRestore(client, name, backup, options).restore_table();
 }
 

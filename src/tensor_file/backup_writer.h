@@ -1,6 +1,7 @@
 // Writes one backup file in bounded memory.
 #pragma once
 
+#include "batchstore/client.h"
 #include "tensor_file/backup_format.h"
 #include "tensor_file/output_file.h"
 
@@ -15,12 +16,17 @@ class BackupWriter {
   // Skips the rows of version 0. Overwrites `rows`. `section_index` must not decrease.
   absl::Status append_rows(size_t section_index, std::span<const int64_t> ids, MutableBytes rows,
                            std::span<const uint64_t> versions);
+  // Appends to the first section of a keyed table. Overwrites batch.rows.
+  absl::Status append_batch(ScanBatch& batch);
   absl::Status commit_file();
 
  private:
   BackupHeader header_;
   OutputFile output_;
-  OutputFile keys_;  // Never committed: it is appended to the output after the last row.
+  // These are never committed: they are appended to the output after the last row.
+  OutputFile keys_;
+  OutputFile write_times_;
+  OutputFile deleted_keys_;
 };
 
 }  // namespace batchstore

@@ -4,6 +4,15 @@
 
 namespace batchstore {
 
+BackupHeader make_backup_header(const std::vector<SourceTable>& sources, ImportPart part) {
+  const SourceTable& rows = sources.front();
+  BackupHeader header{rows.table.get_info().options, rows.table.get_creation_id(),
+                      rows.base ? rows.base->get_creation_id() : 0, part};
+  for (const SourceTable& source : sources)
+    header.sections.push_back({source.optimizer, source.base.has_value()});
+  return header;
+}
+
 Result<std::vector<SourceTable>> ExportSource::open_tables() {
   client::TableBinding& binding = *table_.get_state().binding;
   Status status = client::wait_for_write_queue(*client_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/api/snapshot_lease.h"
+#include "tensor_file/backup_format.h"
 #include "tensor_file/table_transfer.h"
 
 namespace batchstore {
@@ -14,6 +15,9 @@ struct SourceTable {
   Table table;
   std::optional<Table> base;  // Its counterpart in ExportOptions::base_snapshot.
 };
+
+// Its sections have no rows yet.
+BackupHeader make_backup_header(const std::vector<SourceTable>& sources, ImportPart part);
 
 class ExportSource {
  public:

@@ -17,6 +17,9 @@ struct UnsupportedFormat {
   std::string_view advice = "load it and save the array with numpy.save";
 };
 
+constexpr std::string_view kArrowAdvice =
+    "import it in Python, with client.import_table(name, paths, id_column=..., row_column=...)";
+
 constexpr UnsupportedFormat kUnsupportedFormats[] = {
     {"PK\3\4",
      {".npz", ".pt", ".pth", ".ckpt", ".zip", ".xlsx"},
@@ -26,8 +29,8 @@ constexpr UnsupportedFormat kUnsupportedFormats[] = {
     {"\3757zXZ", {".xz"}, "compressed with xz", "decompress it with unxz"},
     {"BZh", {".bz2"}, "compressed with bzip2", "decompress it with bunzip2"},
     {"\x89HDF", {".h5", ".hdf5"}, "in HDF5 format"},
-    {"PAR1", {".parquet"}, "in Parquet format"},
-    {"ARROW1", {".arrow", ".feather"}, "in Arrow format"},
+    {"PAR1", {".parquet"}, "in Parquet format", kArrowAdvice},
+    {"ARROW1", {".arrow", ".feather"}, "in Arrow format", kArrowAdvice},
     {"GGUF", {".gguf"}, "in GGUF format"},
     {"version https://git-lfs", {}, "a Git LFS pointer", "download the content with git lfs pull"},
     {"", {".pkl", ".pickle", ".pt", ".pth"}, "a Python pickle"},

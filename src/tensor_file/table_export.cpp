@@ -7,6 +7,7 @@
 #include "tensor_file/backup_writer.h"
 #include "tensor_file/batch_sizer.h"
 #include "tensor_file/export_source.h"
+#include "tensor_file/keyed_backup_export.h"
 #include "tensor_file/npy_format.h"
 #include "tensor_file/output_file.h"
 #include "tensor_file/safetensors_format.h"
@@ -47,6 +48,16 @@ absl::Status validate_export_options(const std::filesystem::path& path, const Ex
   if (!options.base_snapshot.empty() && !options.uses_snapshot)
     return make_invalid_argument("--since excludes --no-snapshot");
   return validate_part(options.part);
+}
+
+absl::Status validate_keyed_export(const std::string& name, const ExportOptions& options) {
+  if (options.part.count != 1)
+    return make_invalid_argument("table '{}' is keyed, so its backup has one part; omit --part", name);
+  if (options.is_written_only || !options.ids_path.empty()) return absl::OkStatus();
+  return make_invalid_argument(
+      "table '{}' is keyed, and a plain matrix would lose its keys. Pass --written-only (written_only=True) "
+      "for a backup, --ids for the rows of given keys, or export a .parquet file from Python",
+      name);
 }
 
 size_t get_source_row_bytes(const SourceTable& source) {
@@ -110,6 +121,10 @@ class Exporter {
  private:
   uint64_t get_total_row_count() const { return row_count_ * sources_.size(); }
 
+  std::optional<uint64_t> get_id_limit() const {
+    return shape_.key_type == KeyType::kRowId ? std::optional(shape_.row_count) : std::nullopt;
+  }
+
   bool report_progress() const {
     return !options_.on_progress || options_.on_progress(written_row_count_, get_total_row_count());
   }
@@ -122,7 +137,7 @@ class Exporter {
     std::vector<int64_t> ids;
     for (uint64_t index = 0; index < row_count_; index += ids.size()) {
       ids.resize(std::min(BatchSizer::kMaxRows, row_count_ - index));
-      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(index, ids, shape_.row_count));
+      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(index, ids, get_id_limit()));
     }
     return absl::OkStatus();
   }
@@ -131,12 +146,7 @@ class Exporter {
     const ImportPart part = options_.part;
     first_id_ = get_part_start(shape_.row_count, part.index, part.count);
     row_count_ = get_part_start(shape_.row_count, part.index + 1, part.count) - first_id_;
-    const SourceTable& rows = sources_.front();
-    BackupHeader header{shape_, rows.table.get_creation_id(), rows.base ? rows.base->get_creation_id() : 0,
-                        part};
-    for (const SourceTable& source : sources_)
-      header.sections.push_back({source.optimizer, source.base.has_value()});
-    return backup_.emplace(std::move(header)).open_file(path);
+    return backup_.emplace(make_backup_header(sources_, part)).open_file(path);
   }
 
   absl::Status open_matrix(const std::filesystem::path& path) {
@@ -171,7 +181,7 @@ class Exporter {
     lookup.ids.resize(std::min(sizer_.get_row_count(), row_count_ - first_index));
     requested_row_count_ += lookup.ids.size();
     if (ids_reader_)
-      return convert_file_status(ids_reader_->read_ids(first_index, lookup.ids, shape_.row_count));
+      return convert_file_status(ids_reader_->read_ids(first_index, lookup.ids, get_id_limit()));
     std::iota(lookup.ids.begin(), lookup.ids.end(), first_index);
     return {};
   }
@@ -226,13 +236,16 @@ class Exporter {
 }  // namespace
 
 Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options) {
-  if (const absl::Status status = validate_export_options(path, options); !status.ok())
-    return convert_file_status(status);
+  const bool is_keyed = table.get_info().options.key_type != KeyType::kRowId;
+  absl::Status validity = validate_export_options(path, options);
+  if (is_keyed) validity.Update(validate_keyed_export(table.get_info().name, options));
+  if (!validity.ok()) return convert_file_status(validity);
   ExportSource source(table, options);
   const Result<std::vector<SourceTable>> tables = source.open_tables();
   if (!tables.ok()) return tables.get_status();
   const std::string& name = table.get_info().name;
-  Status status = Exporter(*tables, name, options).export_rows(path);
+  Status status = is_keyed && options.is_written_only ? export_keyed_backup(*tables, path, options)
+                                                      : Exporter(*tables, name, options).export_rows(path);
   if (status.code == ErrorCode::kNotFound)
     status.message =
         fmt::format("table '{}' or a snapshot of it was dropped during the export: {}", name, status.message);

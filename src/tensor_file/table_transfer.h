@@ -20,6 +20,10 @@ struct ImportOptions {
   ShardOrder order = ShardOrder::kChecked;
   IfExists if_exists = IfExists::kFail;
   std::string pool;  // As in Client::create_table.
+  // A .npy file with one integer per row. If it is given, the table is keyed by those.
+  std::filesystem::path keys_path;
+  // The new table has its setting for unwritten rows, and if it is keyed at least its row_count.
+  TableOptions table_options;
 };
 
 // Creates the table `name` from the matrix in `paths`, which may be templates; see open_shard_list. Every
@@ -44,6 +48,9 @@ struct ExportOptions {
 
 // Replaces `path` atomically and durably. After a failure, `path` is unchanged.
 Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options = {});
+
+// Returns all integers of a .npy file as keys.
+absl::StatusOr<std::vector<int64_t>> read_keys_file(const std::filesystem::path& path);
 
 Status convert_file_status(const absl::Status& status);
 // Keeps only the message of an error.

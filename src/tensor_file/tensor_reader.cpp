@@ -204,7 +204,7 @@ absl::Status TensorReader::read_rows(uint64_t first_row, MutableBytes rows) cons
 }
 
 absl::Status TensorReader::read_ids(uint64_t first_index, std::span<int64_t> ids,
-                                    uint64_t table_row_count) const {
+                                    std::optional<uint64_t> table_row_count) const {
   const size_t element_bytes = layout_.element.bytes;
   Buffer elements(ids.size() * element_bytes);
   BATCHSTORE_RETURN_IF_ERROR(read_elements(first_index, elements));
@@ -213,15 +213,17 @@ absl::Status TensorReader::read_ids(uint64_t first_index, std::span<int64_t> ids
     uint64_t bits = 0;
     std::memcpy(&bits, &elements[index * element_bytes], element_bytes);
     const int64_t signed_id = static_cast<int64_t>(bits << unused_bits) >> unused_bits;
-    if (signed_id < 0 && layout_.element.name.starts_with("int")) {
+    const bool is_negative = signed_id < 0 && layout_.element.name.starts_with("int");
+    ids[index] = is_negative ? signed_id : static_cast<int64_t>(bits);
+    if (!table_row_count) continue;
+    if (is_negative) {
       return make_invalid_argument("{}: id {} at index {} is negative", path_.string(), signed_id,
                                    first_index + index);
     }
-    if (bits >= table_row_count) {
+    if (bits >= *table_row_count) {
       return make_invalid_argument("{}: id {} at index {} is out of range for a table of {} rows",
-                                   path_.string(), bits, first_index + index, table_row_count);
+                                   path_.string(), bits, first_index + index, *table_row_count);
     }
-    ids[index] = static_cast<int64_t>(bits);
   }
   return absl::OkStatus();
 }

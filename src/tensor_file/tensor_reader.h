@@ -68,8 +68,10 @@ class TensorReader {
   // Fills `rows` with little-endian rows from `first_row` on. Requires C order.
   absl::Status read_rows(uint64_t first_row, MutableBytes rows) const;
 
-  // Fills `ids` from `first_index` on, and checks that each is in [0, table_row_count).
-  absl::Status read_ids(uint64_t first_index, std::span<int64_t> ids, uint64_t table_row_count) const;
+  // Fills `ids` from `first_index` on, and checks that each is in [0, table_row_count). Without that, they
+  // are keys: any value is valid, and a signed one is extended to 64 bits.
+  absl::Status read_ids(uint64_t first_index, std::span<int64_t> ids,
+                        std::optional<uint64_t> table_row_count) const;
 
  private:
   TensorReader(std::filesystem::path path, FileHandle file, uint64_t file_identity, TensorLayout layout);
