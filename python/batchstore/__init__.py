@@ -18,6 +18,7 @@ from batchstore.errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     StaleHandleError,
+    TableFullError,
     TimeoutError,
     UnavailableError,
     UnsupportedOperationError,
@@ -28,7 +29,7 @@ from batchstore.future import Future
 from batchstore.local_cluster import LocalCluster
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table, TableInfo, VersionedRows
-from batchstore.table_requests import Add, Gradient, Lookup, Put
+from batchstore.table_requests import Add, Delete, Gradient, Lookup, Put
 
 __all__ = [
     "Add",
@@ -37,6 +38,7 @@ __all__ = [
     "BusyError",
     "CancelledError",
     "Client",
+    "Delete",
     "DiskFullError",
     "Error",
     "Future",
@@ -55,6 +57,7 @@ __all__ = [
     "StaleHandleError",
     "Statistics",
     "Table",
+    "TableFullError",
     "TableInfo",
     "TimeoutError",
     "UnavailableError",

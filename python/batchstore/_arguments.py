@@ -3,13 +3,14 @@
 import enum
 import numbers
 import os
+import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
 
-from batchstore._native import DataType
+from batchstore._native import DataType, KeyType, TableOptions, UnwrittenRows
 from batchstore.errors import ArgumentTypeError, InvalidArgumentError
 
 PathLike = str | os.PathLike[str]
@@ -81,12 +82,20 @@ def convert_pool(pool: object) -> str:
     return name
 
 
+def is_url(path: object) -> bool:
+    return isinstance(path, str) and re.match(r"[\w+:]+://", path) is not None
+
+
 def convert_path(parameter: str, value: object) -> Path:
     """Returns an absolute path, which stays valid after chdir and in other processes."""
     if not isinstance(value, str | os.PathLike):
         raise ArgumentTypeError(f"{parameter} is {value!r}; expected a path")
     if "\0" in os.fspath(value):
         raise InvalidArgumentError(f"{parameter} is {value!r}, which contains a null character")
+    if is_url(value):
+        raise InvalidArgumentError(
+            f"{parameter} is the URL {value!r}; only Parquet and Arrow files may be remote"
+        )
     return Path(value).absolute()
 
 
@@ -102,3 +111,24 @@ def convert_dtype(dtype: object) -> DataType:
     """Accepts a name, a NumPy dtype or scalar type, or a torch dtype."""
     name = np.dtype(dtype).name if isinstance(dtype, type) else str(dtype).removeprefix("torch.")
     return find_member("dtype", name, DataType)
+
+
+def convert_table_options(
+    rows: object = 0,
+    dim: object = 0,
+    dtype: object = "float32",
+    key_type: object = "row_id",
+    *,
+    unwritten_rows: object,
+    initial_seed: object,
+    initial_scale: object,
+) -> TableOptions:
+    return TableOptions(
+        convert_unsigned("rows", rows),
+        convert_unsigned("dim", dim, 32),
+        convert_dtype(dtype),
+        find_member("unwritten_rows", unwritten_rows, UnwrittenRows),
+        convert_unsigned("initial_seed", initial_seed),
+        convert_nonnegative("initial_scale", initial_scale),
+        find_member("key_type", key_type, KeyType),
+    )

@@ -4,6 +4,7 @@ An array or CPU tensor with the right dtype and layout is never copied. `dtype` 
 """
 
 import functools
+import operator
 import sys
 from typing import Any
 
@@ -95,12 +96,34 @@ def contains_bool(values: Any) -> bool:
     return not {int}.issuperset(map(type, values)) and any(map(contains_bool, values))
 
 
-def convert_ids(ids: Any) -> NDArray[np.int64]:
+def _convert_mixed_keys(keys: Any) -> NDArray[Any]:
+    """NumPy converts a list such as [-1, 2**63] to floats, which merges keys."""
+    elements = np.asarray(keys, dtype=object)
+    try:
+        values = list(map(operator.index, elements.flat))
+    except TypeError as error:
+        raise ArgumentTypeError(f"ids contains a value that is not an integer: {error}") from None
+    for value in values:
+        if not -(2**63) <= value < 2**64:
+            raise InvalidArgumentError(f"ids contains {value}, which does not fit in 64 bits")
+    return np.array([value % 2**64 for value in values], np.uint64).reshape(elements.shape)
+
+
+def _reinterpret_keys(keys: Any, array: NDArray[Any]) -> NDArray[Any]:
+    """`array` is NumPy's conversion of `keys`."""
+    if array.dtype.kind == "O" or (array.dtype.kind == "f" and isinstance(keys, list | tuple | range)):
+        array = _convert_mixed_keys(keys)
+    return array.astype(np.uint64, order="C", copy=False).view(_INT64) if array.dtype.kind == "u" else array
+
+
+def convert_ids(ids: Any, is_keyed: bool) -> NDArray[np.int64]:
+    """A key of at least 2**63 becomes the negative number with the same bits."""
     if type(ids) is not np.ndarray and is_tensor(ids):
         ids = convert_to_array("ids", ids)
     if type(ids) is np.ndarray and ids.dtype is _INT64 and ids.flags.carray:
         return ids
-    array = cast_integers("ids", convert_to_array("ids", ids), _INT64)
+    array = convert_to_array("ids", ids)
+    array = cast_integers("ids", _reinterpret_keys(ids, array) if is_keyed else array, _INT64)
     if array.size != 0 and contains_bool(ids):
         raise ArgumentTypeError("ids contains a bool; expected integers")
     return array if array.flags.aligned else array.copy()

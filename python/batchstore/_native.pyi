@@ -3,7 +3,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-_InfoFields = tuple[str, int, int, str, str, int, float, bool, str]
+_InfoFields = tuple[str, int, int, str, str, int, float, bool, str, str]
 _Request = tuple[Any, ...]
 _ProgressCallback = Callable[[int, int], object]
 
@@ -22,6 +22,10 @@ class UnwrittenRows(enum.Enum):
     random = 1
     error = 2
 
+class KeyType(enum.Enum):
+    row_id = 0
+    uint64 = 1
+
 class ShardOrder(enum.Enum):
     checked = 0
     numeric = 1
@@ -32,12 +36,26 @@ class CallKind(enum.Enum):
     add = 1
     compare_and_set = 2
     gradient = 3
+    delete = 4
 
 class OptimizerKind(enum.Enum):
     sgd = 0
     adagrad = 1
     row_wise_adagrad = 2
     adam = 3
+
+class TableOptions:
+    def __init__(
+        self,
+        row_count: int,
+        dimension: int,
+        data_type: DataType,
+        unwritten_rows: UnwrittenRows,
+        seed: int,
+        scale: float,
+        key_type: KeyType,
+        /,
+    ) -> None: ...
 
 class OptimizerStep:
     def __init__(
@@ -78,6 +96,11 @@ class Table:
         /,
     ) -> None: ...
 
+class ExportSource:
+    def __init__(self, table: Table, uses_snapshot: bool, /) -> None: ...
+    def open_table(self) -> Table: ...
+    def close(self) -> None: ...
+
 class CompletionQueue:
     def get_descriptor(self) -> int: ...
     def take_tokens(self) -> list[int]: ...
@@ -98,20 +121,10 @@ class Client:
         max_queued_writes: int,
         cache_name: str,
         slow_lookup_seconds: float = ...,
+        index_cache_bytes: int = ...,
         /,
     ) -> Client: ...
-    def create_table(
-        self,
-        name: str,
-        row_count: int,
-        dimension: int,
-        data_type: DataType,
-        unwritten_rows: UnwrittenRows,
-        seed: int,
-        scale: float,
-        pool: str,
-        /,
-    ) -> Table: ...
+    def create_table(self, name: str, options: TableOptions, pool: str, /) -> Table: ...
     def open_table(
         self, name: str, follows_name: bool, creation_id: int, incarnation: int | None, /
     ) -> Table: ...
@@ -135,6 +148,8 @@ class Client:
         order: ShardOrder,
         replaces: bool,
         pool: str,
+        keys_path: Path | None,
+        table_options: TableOptions,
         on_progress: _ProgressCallback,
         /,
     ) -> Table: ...
@@ -146,6 +161,9 @@ class FinalFlush:
     def __init__(self, client: Client, /) -> None: ...
     def flush_writes(self) -> bool: ...
 
+def scan_table(table: Table, cursor: int, max_bytes: int, /) -> tuple[bytearray, bytearray, int | None]: ...
+def count_rows(table: Table, /) -> int: ...
+def delete_stale_rows(table: Table, max_age_seconds: float, /) -> int: ...
 def sum_rows(source: object, source_indices: object, target: object, target_indices: object, /) -> None: ...
 def start_lookups(
     client: Client, requests: Sequence[_Request], timeout: float | None, is_blocking: bool, /

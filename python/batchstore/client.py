@@ -1,5 +1,6 @@
 """The connection to a cluster, and its catalog of tables."""
 
+import contextlib
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -17,11 +18,14 @@ from batchstore._arguments import (
     convert_nonnegative,
     convert_path,
     convert_pool,
+    convert_table_options,
     convert_timeout,
     convert_unsigned,
     find_member,
 )
 from batchstore._arrays import Array, convert_ids, is_tensor
+from batchstore._arrow_files import StorageOptions
+from batchstore._arrow_import import is_arrow_data, is_arrow_input, spool_inputs
 from batchstore._connection import Connection
 from batchstore._output import Output
 from batchstore._progress import ProgressCallback, convert_progress
@@ -99,20 +103,25 @@ class Client(Connection):
         initial_seed: int = 0,
         initial_scale: float = 0.01,
         pool: str | None = None,
+        key_type: str = "row_id",
     ) -> Table:
         """Takes constant time. Before its first write, a row is "zeros", an "error", or "random":
         uniform in [-initial_scale, initial_scale] and a function of (initial_seed, id).
         `pool` stores the rows. By default that is the pool "default", or the first if there is none.
+        With key_type="uint64", the table is keyed: any 64-bit id is valid, `rows` is the expected key count,
+        and rows can be deleted.
         """
+        options = convert_table_options(
+            rows,
+            dim,
+            dtype,
+            key_type,
+            unwritten_rows=unwritten_rows,
+            initial_seed=initial_seed,
+            initial_scale=initial_scale,
+        )
         native_table = self._get_handles().client.create_table(
-            check_text("name", name),
-            convert_unsigned("rows", rows),
-            convert_unsigned("dim", dim, 32),
-            convert_dtype(dtype),
-            find_member("unwritten_rows", unwritten_rows, _native.UnwrittenRows),
-            convert_unsigned("initial_seed", initial_seed),
-            convert_nonnegative("initial_scale", initial_scale),
-            convert_pool(pool),
+            check_text("name", name), options, convert_pool(pool)
         )
         return Table(self, native_table)
 
@@ -170,7 +179,7 @@ class Client(Connection):
     def import_table(
         self,
         name: str,
-        paths: PathLike | Iterable[PathLike],
+        paths: Any,
         *,
         tensor: str = "",
         dtype: Any = None,
@@ -180,26 +189,56 @@ class Client(Connection):
         order: str = "checked",
         replace: bool = False,
         pool: str | None = None,
+        id_column: str | None = None,
+        row_column: str | None = None,
+        storage_options: StorageOptions = None,
+        keys: PathLike | None = None,
+        rows: int | None = None,
+        unwritten_rows: str = "zeros",
+        initial_seed: int = 0,
+        initial_scale: float = 0.01,
         progress: bool | ProgressCallback = True,
     ) -> Table:
-        """Creates a table from .npy, .safetensors or raw files; it appears when complete.
+        """Creates a table from .npy, .safetensors, raw, Parquet or Arrow files; it appears when complete.
 
+        `paths` is one path or several.
         `tensor` selects a tensor of a .safetensors file. `shape` is that of the whole table: a distributed
         PyTorch checkpoint needs it, and with it, files other than .safetensors are raw rows of `dtype`.
         `part_count` processes can share the import: each makes this call with its own `part_index`.
         Row shards need a template such as "part-{0..127}.npy" or I-of-N in their names, unless `order` is
         "numeric" (sorted by a number that counts from 0) or "given" (as listed, with no check).
         With `replace`, a table that has the name is dropped in the step in which the new one appears.
-        `pool` is as in create_table.
+        `pool` and the options for unwritten rows are as in create_table.
         `progress` prints to standard error every 5 s, or is a function of (row_count, total_row_count).
+
+        Parquet and Arrow give a keyed table, from `id_column` ("id") and `row_column` ("embedding"). Each
+        path may be a directory, a glob, a URL that fsspec opens with `storage_options`, or Arrow data in
+        memory. `dtype` converts the rows. For the other formats, `keys` is a .npy file with a key per row.
+        `rows` is the expected key count, if that is above the number of imported keys.
         """
-        if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
-            paths = [paths]
+        paths = [paths] if isinstance(paths, str | os.PathLike) or is_arrow_data(paths) else paths
+        paths = list(paths) if isinstance(paths, Iterable) else [paths]
+        is_arrow = (id_column, row_column) != (None, None) or any(map(is_arrow_input, paths))
+        if is_arrow and (tensor or shape or part_index or part_count != 1 or order != "checked" or keys):
+            raise InvalidArgumentError("Parquet and Arrow take no tensor, shape, part, order or keys")
+        if rows is not None and not is_arrow and keys is None:
+            raise InvalidArgumentError("rows is the expected key count, and needs id_column or keys")
         if shape is not None and (not isinstance(shape, tuple | list) or len(shape) != 2 or not shape[1]):
             raise InvalidArgumentError(f"shape is {shape!r}; expected (rows, dim) with dim > 0")
-        with report_changes(()):
+        dtype = None if dtype is None else convert_dtype(dtype).name
+        table_options = convert_table_options(
+            rows or 0, unwritten_rows=unwritten_rows, initial_seed=initial_seed, initial_scale=initial_scale
+        )
+        name, replace = check_text("name", name), check_type("replace", replace, bool)
+        pool, on_progress = convert_pool(pool), convert_progress(progress, f"importing {name!r}")
+        with report_changes(()), contextlib.ExitStack() as stack:
+            if is_arrow:
+                spool = stack.enter_context(
+                    spool_inputs(paths, id_column, row_column, dtype, storage_options)
+                )
+                paths, keys, dtype, shape = [spool.rows_path], spool.keys_path, spool.dtype, spool.shape
             native_table = self._get_handles().client.import_table(
-                check_text("name", name),
+                name,
                 [convert_path("paths", path) for path in paths],
                 check_text("tensor", tensor),
                 None if dtype is None else convert_dtype(dtype),
@@ -208,9 +247,11 @@ class Client(Connection):
                 convert_unsigned("part_index", part_index, 32),
                 convert_unsigned("part_count", part_count, 32),
                 find_member("order", order, _native.ShardOrder),
-                check_type("replace", replace, bool),
-                convert_pool(pool),
-                convert_progress(progress, f"importing {name!r}"),
+                replace,
+                pool,
+                None if keys is None else convert_path("keys", keys),
+                table_options,
+                on_progress,
             )
         return Table(self, native_table)
 
@@ -290,7 +331,7 @@ class Client(Connection):
             table, ids, out, uses_cache = fields
             if type(table) is not Table:
                 check_type("table", table, Table)
-            id_array = convert_ids(ids)
+            id_array = convert_ids(ids, table.is_keyed)
             as_tensor = id_array is not ids and is_tensor(ids)
             id_array = id_array.copy()
             output = table._prepare_output(id_array, as_tensor, out)
@@ -309,6 +350,7 @@ def connect(
     max_queued_writes: int = 4,
     cache_name: str = "default",
     slow_lookup_threshold: float = 1.0,
+    index_cache_bytes: int = 256 * 2**20,
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
@@ -317,6 +359,7 @@ def connect(
     a repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
     `max_queued_writes` limits the enqueue_writes calls in progress. A lookup that takes more than
     `slow_lookup_threshold` seconds prints its phases to standard error, at most every 10 s; 0 turns that off.
+    `index_cache_bytes` limits this client's cache of the indexes of keyed tables.
     """
     client = Client(
         convert_path("cluster_file", cluster_file),
@@ -326,6 +369,7 @@ def connect(
         convert_unsigned("max_queued_writes", max_queued_writes),
         check_text("cache_name", cache_name),
         convert_nonnegative("slow_lookup_threshold", slow_lookup_threshold),
+        convert_unsigned("index_cache_bytes", index_cache_bytes),
     )
     client._get_handles()
     return client

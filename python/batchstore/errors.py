@@ -10,7 +10,10 @@ class Error(Exception):
     """The base class of every batchstore exception."""
 
     versions: NDArray[np.uint64] | None = None
-    """After a failed write: per id, the version written, or 0 if the write was not acknowledged."""
+    """After a failed write: per id, the version written, or 0 if the write was not acknowledged.
+
+    After an UnwrittenRowError of get_versioned: the versions read.
+    """
 
 
 class InvalidArgumentError(Error, ValueError):
@@ -77,6 +80,10 @@ class StaleHandleError(Error):
     """The table has been restored. Table.refresh_info or Client.accept_restores lets the handle write."""
 
 
+class TableFullError(Error):
+    """A keyed table has no room for a new key. Table.resize adds room."""
+
+
 class LocalClusterError(Error):
     """A LocalCluster could not be started or stopped."""
 
@@ -97,4 +104,5 @@ ERROR_TYPES: dict[str, type[Error]] = {
     "non_finite": NonFiniteError,
     "disk_full": DiskFullError,
     "stale_handle": StaleHandleError,
+    "table_full": TableFullError,
 }

@@ -1,5 +1,8 @@
 """Reads and writes of rows."""
 
+import contextlib
+import datetime
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -11,24 +14,29 @@ from batchstore._arguments import (
     PathLike,
     check_text,
     check_type,
+    convert_nonnegative,
     convert_path,
     convert_pool,
     convert_timeout,
     convert_unsigned,
     find_member,
 )
-from batchstore._arrays import Array, convert_ids, convert_rows, is_tensor
+from batchstore._arrays import Array, convert_ids, convert_rows, get_numpy_dtype, is_tensor
+from batchstore._arrow_export import Batches, write_arrow_file
+from batchstore._arrow_files import StorageOptions, has_arrow_suffix
 from batchstore._connection import Connection, register_table
 from batchstore._native import CallKind, OptimizerKind
 from batchstore._output import Output, allocate_output, wrap_output
 from batchstore._progress import ProgressCallback, convert_progress
 from batchstore._row_changes import report_changes
-from batchstore.errors import Error, InvalidArgumentError, NotFoundError
+from batchstore.errors import Error, InvalidArgumentError, NotFoundError, UnwrittenRowError
 from batchstore.future import Future
 from batchstore.optimizer import OptimizerStep, convert_step
 
 Versions = NDArray[np.uint64]
 
+_BATCH_BYTES = 16 << 20
+_MAX_EXPORT_LOOKUP_ROWS = 8192
 _STOCHASTIC_ADD = OptimizerStep("sgd", learning_rate=-1, stochastic_rounding=True)
 
 
@@ -45,6 +53,7 @@ class TableInfo:
     initial_scale: float
     is_snapshot: bool = False
     pool: str = "default"
+    key_type: str = "row_id"
 
 
 class VersionedRows(NamedTuple):
@@ -75,14 +84,17 @@ class Table:
 
     `ids` are integers of any shape: a number, list, NumPy array or torch tensor. Rows have the shape
     ids.shape + (dim,). `timeout` is in seconds and defaults to the client's.
+    A keyed table takes any 64-bit key as an id. A negative one stands for the uint64 with the same bits.
     """
 
+    is_keyed = False  # For a handle that an earlier release has pickled.
     _incarnation: int | None = None  # For the native handle that a fork or unpickling opens.
 
     def __init__(self, client: Connection, native_table: _native.Table, follows_name: bool = False) -> None:
         self.client = client
         self._follows_name = follows_name
         self._info = TableInfo(*native_table.get_info())
+        self.is_keyed = self._info.key_type != "row_id"
         self.creation_id = native_table.get_creation_id()
         """Of the table that was opened. Differs between tables that had the same name at different times."""
         client._get_handles().tables[self] = native_table
@@ -142,7 +154,10 @@ class Table:
             self.client._get_handles().client.restore_snapshots(snapshots)
 
     def resize(self, row_count: int) -> None:
-        """Adds unwritten rows, which every open handle can use at once. A table cannot shrink."""
+        """Adds unwritten rows, which every open handle can use at once. A table cannot shrink.
+
+        For a keyed table, it raises the expected key count.
+        """
         self._get_native_table().resize(convert_unsigned("row_count", row_count))
 
     def migrate(self, pool: str | None = None, *, progress: bool | ProgressCallback = True) -> None:
@@ -164,6 +179,7 @@ class Table:
 
     @property
     def row_count(self) -> int:
+        """For a keyed table, the expected key count. count_rows gives the actual one."""
         return self.info.rows
 
     rows = row_count  # The name of the parameter of create_table.
@@ -184,20 +200,27 @@ class Table:
         return self.row_count
 
     def __repr__(self) -> str:
-        return f"Table({self.name!r}, rows={self.row_count}, dim={self.dim}, dtype={self.dtype!r})"
+        key_type = f", key_type={self._info.key_type!r}" if self.is_keyed else ""
+        return f"Table({self.name!r}, rows={self.row_count}, dim={self.dim}, dtype={self.dtype!r}{key_type})"
 
     def get(self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None) -> Array:
         """Returns the rows in order: in `out` if given, else as a tensor if `ids` is one, else an array."""
-        _, output = self._start_lookup(convert_ids(ids), is_tensor(ids), out, None, timeout, is_blocking=True)
+        _, output = self._start_lookup(
+            convert_ids(ids, self.is_keyed), is_tensor(ids), out, None, timeout, is_blocking=True
+        )
         return output.get_rows()
 
     def get_versioned(
         self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None
     ) -> VersionedRows:
         """Like get, with each row's version and whether it was ever written (version > 0)."""
-        id_array = convert_ids(ids)
+        id_array = convert_ids(ids, self.is_keyed)
         versions = np.zeros(id_array.shape, np.uint64)
-        _, output = self._start_lookup(id_array, is_tensor(ids), out, versions, timeout, is_blocking=True)
+        try:
+            _, output = self._start_lookup(id_array, is_tensor(ids), out, versions, timeout, is_blocking=True)
+        except UnwrittenRowError as error:
+            error.versions = versions
+            raise
         return VersionedRows(output.get_rows(), versions, versions != 0)
 
     def prefetch(
@@ -205,13 +228,15 @@ class Table:
     ) -> Future[Array]:
         """Starts get in the background. `ids` may be reused at once, `out` when the future is done."""
         operation, output = self._start_lookup(
-            convert_ids(ids).copy(), is_tensor(ids), out, None, timeout, is_blocking=False
+            convert_ids(ids, self.is_keyed).copy(), is_tensor(ids), out, None, timeout, is_blocking=False
         )
         return Future(operation, output.get_rows, has_out=out is not None)
 
     def put(self, ids: ArrayLike, rows: ArrayLike, *, timeout: float | None = None) -> Versions:
         """Stores the rows durably and returns their new versions. Of repeated ids, the last row is stored."""
-        request = self._prepare_write(self.incarnation, CallKind.put, convert_ids(ids), "rows", rows)
+        request = self._prepare_write(
+            self.incarnation, CallKind.put, convert_ids(ids, self.is_keyed), "rows", rows
+        )
         return self._write_rows(request, timeout)
 
     def add(
@@ -227,19 +252,56 @@ class Table:
         With `stochastic_rounding`, a 16-bit sum is exact on average, and a non-finite sum is refused.
         """
         kind, step = (CallKind.gradient, _STOCHASTIC_ADD) if stochastic_rounding else (CallKind.add, None)
-        request = self._prepare_write(self.incarnation, kind, convert_ids(ids), "deltas", deltas, step)
+        request = self._prepare_write(
+            self.incarnation, kind, convert_ids(ids, self.is_keyed), "deltas", deltas, step
+        )
         return self._write_rows(request, timeout)
 
     def compare_and_set(
         self, id: int, expected_version: int, row: ArrayLike, *, timeout: float | None = None
     ) -> int:
         """Stores `row` and returns its new version, or raises VersionMismatchError. 0 means never written."""
-        incarnation, ids = self.incarnation, convert_ids(id)
+        incarnation, ids = self.incarnation, convert_ids(id, self.is_keyed)
         if ids.size != 1:
             raise InvalidArgumentError(f"id has {ids.size} elements; expected 1")
         version = convert_unsigned("expected_version", expected_version)
         request = self._prepare_write(incarnation, CallKind.compare_and_set, ids.reshape(()), "row", row)
         return int(self._write_rows(request, timeout, version))
+
+    def delete(self, ids: ArrayLike, *, timeout: float | None = None) -> None:
+        """Removes keys of a keyed table with their optimizer states. A missing key is no error."""
+        self._write_rows(self._prepare_deletion(self.incarnation, convert_ids(ids, self.is_keyed)), timeout)
+
+    def delete_stale_rows(self, max_age: float | datetime.timedelta) -> int:
+        """Deletes the keys whose last write was over `max_age` seconds ago, and returns their number.
+
+        It spares a key that is written meanwhile. Like count_rows, it reads the whole table.
+        """
+        seconds = max_age.total_seconds() if isinstance(max_age, datetime.timedelta) else max_age
+        with report_changes([(self._get_observed_id(), None)]):
+            return _native.delete_stale_rows(
+                self._get_native_table(), convert_nonnegative("max_age", seconds)
+            )
+
+    def count_rows(self) -> int:
+        """Returns the number of keys of a keyed table."""
+        return _native.count_rows(self._get_native_table())
+
+    def scan(self, *, max_bytes: int = _BATCH_BYTES) -> Iterator[tuple[NDArray[np.uint64], NDArray[Any]]]:
+        """Yields the keys and rows of a keyed table in no particular order, about `max_bytes` at a time.
+
+        Each key that exists throughout appears once. Scan a snapshot to get the rows of one instant.
+        """
+        dtype = get_numpy_dtype(self.dtype)
+        for keys, rows in self._scan_bytes(convert_unsigned("max_bytes", max_bytes)):
+            yield np.frombuffer(keys, np.uint64), np.frombuffer(rows, dtype).reshape(-1, self.dim)
+
+    def _scan_bytes(self, max_bytes: int = _BATCH_BYTES) -> Iterator[tuple[bytearray, bytearray]]:
+        cursor: int | None = 0
+        while cursor is not None:
+            keys, rows, cursor = _native.scan_table(self._get_native_table(), cursor, max_bytes)
+            if keys:
+                yield keys, rows
 
     def open_optimizer_state(self, kind: str) -> "Table":
         """Returns the state that all trainers share for the optimizer `kind`, creating it if necessary.
@@ -263,9 +325,15 @@ class Table:
         part_count: int = 1,
         since: str = "",
         snapshot: bool | None = None,
+        id_column: str = "id",
+        row_column: str = "embedding",
+        storage_options: StorageOptions = None,
         progress: bool | ProgressCallback = True,
     ) -> None:
-        """Replaces `path` atomically with a .safetensors or .npy file. `progress` is as in import_table.
+        """Replaces `path` atomically with a .safetensors, .npy, .parquet or .arrow file.
+
+        The last two have the columns `id_column` and `row_column`, and `path` may be a URL that fsspec opens
+        with `storage_options`. `progress` is as in import_table.
 
         With `written_only`, the file is a backup, or one of its `part_count` parts: the table's options,
         written rows and optimizer states, from which import_table creates an equal table. With `since`, it
@@ -275,6 +343,17 @@ class Table:
         together. The export fails if the cluster cannot take one. `snapshot=False` takes none.
         """
         on_progress = convert_progress(progress, f"exporting {self.name!r}")
+        uses_snapshot = snapshot is None or check_type("snapshot", snapshot, bool)
+        if has_arrow_suffix(path):
+            if tensor or written_only or part_index or part_count != 1 or since:
+                raise InvalidArgumentError(
+                    f"{path}: tensor, written_only, part_index, part_count and since need a .safetensors file"
+                )
+            columns = check_text("id_column", id_column), check_text("row_column", row_column)
+            with contextlib.closing(_native.ExportSource(self._get_native_table(), uses_snapshot)) as source:
+                batches = Table(self.client, source.open_table())._read_batches(on_progress)
+                write_arrow_file(path, columns, self.dim, self.dtype, batches, storage_options)
+            return
         self._get_native_table().export_file(
             convert_path("path", path),
             check_text("tensor", tensor),
@@ -282,9 +361,24 @@ class Table:
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
             check_text("since", since),
-            snapshot is None or check_type("snapshot", snapshot, bool),
+            uses_snapshot,
             on_progress,
         )
+
+    def _read_batches(self, on_progress: ProgressCallback) -> Batches:
+        row_count = 0
+        for ids, rows in self.scan() if self.is_keyed else self._read_id_ranges():
+            yield ids, rows
+            row_count += len(ids)
+            on_progress(row_count, max(row_count, self.row_count))
+
+    def _read_id_ranges(self) -> Batches:
+        """Each lookup is small enough to end within the timeout at a low read budget."""
+        batch_size = max(1, _BATCH_BYTES // (self.dim * get_numpy_dtype(self.dtype).itemsize))
+        for first_id in range(0, self.row_count, batch_size):
+            ids = np.arange(first_id, min(first_id + batch_size, self.row_count), dtype=np.uint64)
+            parts = np.array_split(ids, len(ids) // _MAX_EXPORT_LOOKUP_ROWS + 1)
+            yield ids, np.concatenate([self.get(part) for part in parts])
 
     def _get_observed_id(self) -> int:
         """Returns the creation id under which the observers of this table's rows are registered."""
@@ -303,7 +397,7 @@ class Table:
             if not self._follows_name and native_table.get_creation_id() != self.creation_id:
                 raise NotFoundError(f"{self!r} was dropped; its name now refers to another table")
             info = TableInfo(*native_table.get_info())
-            if (info.dim, info.dtype) != (self.dim, self.dtype):
+            if (info.dim, info.dtype, info.key_type) != (self.dim, self.dtype, self._info.key_type):
                 raise NotFoundError(
                     f"{self!r} was replaced by one with rows of {info.dim} {info.dtype}; open it again"
                 )
@@ -355,9 +449,23 @@ class Table:
             observed_id=self._get_observed_id(),
         )
 
+    def _prepare_deletion(self, incarnation: int, ids: NDArray[np.int64]) -> NativeRequest:
+        return NativeRequest(
+            self._get_native_table(),
+            ids,
+            np.zeros(0, np.uint8),
+            np.zeros(ids.shape, np.uint64),
+            CallKind.delete,
+            None,
+            incarnation=incarnation,
+            observed_id=self._get_observed_id(),
+        )
+
     def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:
         """Like put on an optimizer state. `kept_parts` is TableWrite::kept_state_parts."""
-        request = self._prepare_write(self.incarnation, CallKind.put, convert_ids(ids), "rows", rows)
+        request = self._prepare_write(
+            self.incarnation, CallKind.put, convert_ids(ids, self.is_keyed), "rows", rows
+        )
         self._write_rows(request._replace(kept_state_parts=kept_parts), None)
 
     def _write_rows(

@@ -58,7 +58,15 @@ class Gradient:
     optimizer_state: Table | None = None
 
 
-Write = Put | Add | Gradient
+@dataclass(frozen=True, eq=False)
+class Delete:
+    """Like table.delete(ids)."""
+
+    table: Table
+    ids: ArrayLike
+
+
+Write = Put | Add | Gradient | Delete
 
 
 def convert_writes(writes: Iterable[Write]) -> list[NativeRequest]:
@@ -68,12 +76,16 @@ def convert_writes(writes: Iterable[Write]) -> list[NativeRequest]:
 
 def _get_table(write: Write) -> Table:
     if not isinstance(write, Write):
-        raise ArgumentTypeError(f"writes contains a {type(write).__name__}; expected Put, Add or Gradient")
+        raise ArgumentTypeError(
+            f"writes contains a {type(write).__name__}; expected Put, Add, Gradient or Delete"
+        )
     return check_type("table", write.table, Table)
 
 
 def _convert_write(write: Write, incarnation: int) -> NativeRequest:
-    table, ids = write.table, convert_ids(write.ids)
+    table, ids = write.table, convert_ids(write.ids, write.table.is_keyed)
+    if isinstance(write, Delete):
+        return table._prepare_deletion(incarnation, ids)
     if isinstance(write, Put):
         return table._prepare_write(incarnation, CallKind.put, ids, "rows", write.rows)
     if isinstance(write, Add):

@@ -11,6 +11,7 @@
 #include "final_flush.h"
 #include "operation.h"
 #include "row_sums.h"
+#include "scans.h"
 #include "tensor_file/table_transfer.h"
 
 namespace batchstore::python {
@@ -34,7 +35,8 @@ void bind_enums(nb::module_& module) {
       .value("cancelled", ErrorCode::kCancelled)
       .value("non_finite", ErrorCode::kNonFinite)
       .value("disk_full", ErrorCode::kDiskFull)
-      .value("stale_handle", ErrorCode::kStaleHandle);
+      .value("stale_handle", ErrorCode::kStaleHandle)
+      .value("table_full", ErrorCode::kTableFull);
   nb::enum_<DataType> data_types(module, "DataType");
   for (const ElementType& element : kElementTypes) {
     if (element.data_type) data_types.value(std::string(element.name).c_str(), *element.data_type);
@@ -43,6 +45,7 @@ void bind_enums(nb::module_& module) {
       .value("zeros", UnwrittenRows::kZeros)
       .value("random", UnwrittenRows::kRandom)
       .value("error", UnwrittenRows::kError);
+  nb::enum_<KeyType>(module, "KeyType").value("row_id", KeyType::kRowId).value("uint64", KeyType::kUint64);
   nb::enum_<ShardOrder>(module, "ShardOrder")
       .value("checked", ShardOrder::kChecked)
       .value("numeric", ShardOrder::kNumeric)
@@ -51,7 +54,8 @@ void bind_enums(nb::module_& module) {
       .value("put", CallKind::kPut)
       .value("add", CallKind::kAdd)
       .value("compare_and_set", CallKind::kCompareAndSet)
-      .value("gradient", CallKind::kGradient);
+      .value("gradient", CallKind::kGradient)
+      .value("delete", CallKind::kDelete);
   nb::enum_<OptimizerKind>(module, "OptimizerKind")
       .value("sgd", OptimizerKind::kSgd)
       .value("adagrad", OptimizerKind::kAdagrad)
@@ -62,10 +66,10 @@ void bind_enums(nb::module_& module) {
 // The fields of batchstore.TableInfo, in order.
 nb::tuple convert_info(const TableInfo& info) {
   const TableOptions& options = info.options;
-  return nb::make_tuple(info.name, options.row_count, options.dimension,
-                        nb::cast(options.data_type).attr("name"),
-                        nb::cast(options.unwritten_rows).attr("name"), options.initial_seed,
-                        options.initial_scale, info.is_snapshot, info.pool);
+  return nb::make_tuple(
+      info.name, options.row_count, options.dimension, nb::cast(options.data_type).attr("name"),
+      nb::cast(options.unwritten_rows).attr("name"), options.initial_seed, options.initial_scale,
+      info.is_snapshot, info.pool, nb::cast(options.key_type).attr("name"));
 }
 
 // The fields of batchstore.Statistics, in order.
@@ -105,16 +109,15 @@ auto run_transfer(const nb::callable& python_callback, Transfer transfer) {
 
 // Keeps the GIL, so that no other thread can fork() during the libraries' one-time initialization.
 Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate, double timeout_seconds,
-                      size_t max_queued_writes, const std::string& cache_name, double slow_lookup_seconds) {
-  return get_value(
-      Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds),
-                                     max_queued_writes, cache_name, convert_timeout(slow_lookup_seconds)}));
+                      size_t max_queued_writes, const std::string& cache_name, double slow_lookup_seconds,
+                      size_t index_cache_bytes) {
+  return get_value(Client::connect(
+      cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds), max_queued_writes,
+                     cache_name, convert_timeout(slow_lookup_seconds), index_cache_bytes}));
 }
 
-Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,
-                   DataType data_type, UnwrittenRows unwritten_rows, uint64_t seed, float scale,
+Table create_table(const Client& client, const std::string& name, const TableOptions& options,
                    const std::string& pool) {
-  const TableOptions options{row_count, dimension, data_type, unwritten_rows, seed, scale};
   return get_value(run_interruptibly([=] { return client.create_table(name, options, pool); }));
 }
 
@@ -181,6 +184,7 @@ Table import_table(const Client& client, const std::string& name, const std::vec
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
                    std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count,
                    ShardOrder order, bool replaces, const std::string& pool,
+                   const std::optional<Path>& keys_path, const TableOptions& table_options,
                    const nb::callable& on_progress) {
   return get_value(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return import_files(client, name, paths,
@@ -190,7 +194,9 @@ Table import_table(const Client& client, const std::string& name, const std::vec
                          {part_index, part_count},
                          order,
                          replaces ? IfExists::kReplace : IfExists::kFail,
-                         pool});
+                         pool,
+                         keys_path.value_or(Path()),
+                         table_options});
   }));
 }
 
@@ -276,12 +282,15 @@ void bind_classes(nb::module_& module) {
       .def("drop_optimizer_state", &drop_optimizer_state)
       .def("export_file", &export_file, required, required, required, required, required, required, nullable,
            required);
+  nb::class_<TableOptions>(module, "TableOptions")
+      .def(nb::init<uint64_t, uint32_t, DataType, UnwrittenRows, uint64_t, float, KeyType>());
   nb::class_<OptimizerStep>(module, "OptimizerStep")
       .def(nb::init<OptimizerKind, double, double, double, double, double, uint64_t, bool>());
   nb::class_<Client>(module, "Client")
-      // A client that an earlier release has pickled lacks the last argument.
+      // A client that an earlier release has pickled lacks the last two arguments.
       .def_static("connect", &connect_client, required, required, required, required, required, required,
-                  nb::arg() = std::chrono::duration<double>(ClientOptions{}.slow_lookup_threshold).count())
+                  nb::arg() = std::chrono::duration<double>(ClientOptions{}.slow_lookup_threshold).count(),
+                  nb::arg() = ClientOptions{}.index_cache_bytes)
       .def("create_table", &create_table)
       .def("open_table", &open_table, required, required, required, nullable)
       .def("list_tables", &list_tables)
@@ -292,7 +301,7 @@ void bind_classes(nb::module_& module) {
       .def("accept_restores", &accept_restores)
       .def("resolve_incarnation", &resolve_incarnation)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
-           required, required, required, required, required, required)
+           required, required, required, required, required, nullable, required, required)
       .def("wait_for_queued_writes", &wait_for_queued_writes)
       .def("flush", &flush_client)
       .def("get_statistics", &get_statistics);
@@ -312,5 +321,6 @@ NB_MODULE(_native, module) {
   batchstore::python::bind_operation(module);
   batchstore::python::bind_classes(module);
   batchstore::python::bind_row_sums(module);
+  batchstore::python::bind_scans(module);
   module.def("fail_process_at_exit", &batchstore::client::fail_process_at_exit);
 }

@@ -65,6 +65,7 @@ TableWrite BufferedOperation::retain_write(nb::handle request) {
       retain_buffer<uint64_t>(request[kVersionsField])};
   write.kept_state_parts = nb::cast<uint8_t>(request[kKeptStatePartsField]);
   write.incarnation = nb::cast<uint64_t>(request[kIncarnationField]);
+  if (kind == CallKind::kDelete) write.type = WriteType::kDelete;
   if (kind != CallKind::kGradient) return write;
   write.type = WriteType::kGradient;
   write.step = nb::cast<OptimizerStep>(request[kStepField]);

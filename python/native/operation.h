@@ -25,7 +25,7 @@ class Buffer {
   Py_buffer view_{};
 };
 
-enum class CallKind : uint8_t { kPut, kAdd, kCompareAndSet, kGradient };
+enum class CallKind : uint8_t { kPut, kAdd, kCompareAndSet, kGradient, kDelete };
 
 // A request is a tuple with the fields of batchstore.table.NativeRequest. Its ids are aligned int64 elements,
 // and its versions aligned uint64 elements.
