@@ -90,30 +90,41 @@ class TableContent:
         return rows + self.initial_value if self.initial_value else rows  # Adding 0 would change -0.0.
 
     def fits_in_memory(self, names: Iterable[str]) -> bool:
-        element_count = self.row_count * sum(self.widths[name] for name in names)
-        return self.save_rows is True or has_memory_for_copy(
-            element_count * torch.finfo(self.dtype).bits // 8
-        )
+        return self.save_rows is True or has_memory_for_copy(self._count_bytes(names))
 
-    def read_matrices(self, names: list[str]) -> dict[str, torch.Tensor]:
-        if not self.fits_in_memory(names):
+    def _count_bytes(self, names: Iterable[str]) -> int:
+        element_count = self.row_count * sum(self.widths[name] for name in names)
+        return int(element_count * torch.finfo(self.dtype).bits // 8)
+
+    def _check_memory(self, byte_count: int) -> None:
+        if self.save_rows is not True and not has_memory_for_copy(byte_count):
             raise self._make_copy_error(
                 "it and the other copies of tables would take over half of the memory"
             )
+
+    def _read_values(self, source: Table | None, ids: torch.Tensor, names: list[str]) -> Entries:
+        try:
+            rows = self._read_chunk(source, ids)
+        except UnwrittenRowError as error:
+            raise self._make_copy_error(str(error)) from error
+        if self.mask_rows:
+            rows[~self.mask_rows(ids)] = 0
+        return {name: self._add_initial_value(rows[:, self._get_columns(name)]) for name in names}
+
+    def read_matrices(self, names: list[str]) -> dict[str, torch.Tensor]:
+        self._check_memory(self._count_bytes(names))
         source = None if self.is_initial and self.kind else self._find_source(self._resolve_table())
         with torch.inference_mode(False):
             shapes = {name: (self.row_count, self.widths[name]) for name in names}
             matrices = {name: torch.empty(shapes[name], dtype=self.dtype, device="cpu") for name in names}
         for ids in self._split_ids():
-            try:
-                rows = self._read_chunk(source, ids)
-            except UnwrittenRowError as error:
-                raise self._make_copy_error(str(error)) from error
-            if self.mask_rows:
-                rows[~self.mask_rows(ids)] = 0
-            for name, matrix in matrices.items():
-                matrix[ids[0] : ids[-1] + 1] = self._add_initial_value(rows[:, self._get_columns(name)])
+            for name, values in self._read_values(source, ids, names).items():
+                matrices[name][ids[0] : ids[-1] + 1] = values
         return matrices
+
+    def make_zero_counts(self, entries: Entries) -> torch.Tensor:
+        """Returns an entry for ROW_STEP that can be written along with `entries`."""
+        return torch.zeros((), device="cpu").expand(self.row_count, 1)
 
     def _make_copy_error(self, cause: str) -> UncopyableTableError:
         return UncopyableTableError(f"table {self.table.name!r} cannot be copied: {cause}")
@@ -155,7 +166,7 @@ class TableContent:
     def check_entries(self, entries: Mapping[str, Any], prefix: str = "") -> None:
         """Raises unless write_entries can store them. `prefix` precedes their names in errors."""
         for name, entry in entries.items():
-            key, shape = prefix + name, (self.row_count, self.widths[name])
+            key = prefix + name
             if is_reference(entry):
                 if not all(
                     is_reference(other) and other.tolist() == entry.tolist() for other in entries.values()
@@ -168,17 +179,25 @@ class TableContent:
                 raise UnsupportedOperationError(
                     f"{key} is {entry!r}, which has no rows; expected a tensor, saved without keep_vars=True"
                 )
-            elif entry.shape != shape:
-                raise UnsupportedOperationError(
-                    f"size mismatch for {key}: it has shape {tuple(entry.shape)}; "
-                    f"the module of table {self.table.name!r} has {shape}"
-                )
-            # The table stores differences from the initial value, whose rounding would absorb a small sum.
-            elif self.initial_value and (minimum := float(entry.min())) < self.initial_value / 256:
-                raise UnsupportedOperationError(
-                    f"table {self.table.name!r} cannot store the sum {minimum} under "
-                    f"initial_accumulator_value={self.initial_value}; create the optimizer with a lower value"
-                )
+            else:
+                self._check_matrix(key, name, entry, entries)
+
+    def _check_matrix(self, key: str, name: str, entry: torch.Tensor, entries: Entries) -> None:
+        if entry.shape != (shape := (self.row_count, self.widths[name])):
+            raise UnsupportedOperationError(
+                f"size mismatch for {key}: it has shape {tuple(entry.shape)}; "
+                f"the module of table {self.table.name!r} has {shape}"
+            )
+        if self.initial_value:
+            self._check_sums(entry)
+
+    def _check_sums(self, sums: torch.Tensor) -> None:
+        """The table stores differences from the initial value, whose rounding would absorb a small sum."""
+        if (minimum := float(sums.min())) < self.initial_value / 256:
+            raise UnsupportedOperationError(
+                f"table {self.table.name!r} cannot store the sum {minimum} under "
+                f"initial_accumulator_value={self.initial_value}; create the optimizer with a lower value"
+            )
 
     def write_entries(self, entries: Entries, is_needed: bool = True) -> bool:
         """Stores the rows that differ. See run_load."""
@@ -201,7 +220,10 @@ class TableContent:
         target = self.table.open_optimizer_state(self.kind) if self.kind else self._resolve_table()
         if is_reference(first_entry := next(iter(entries.values()))):
             self._write_snapshot(target, first_entry, list(entries), refusal)
-            return
+        else:
+            self._write_matrices(target, entries, refusal)
+
+    def _write_matrices(self, target: Table, entries: Entries, refusal: str | None) -> None:
         for ids in self._split_ids():
             chunks = {name: entry.detach()[ids[0] : ids[-1] + 1].cpu() for name, entry in entries.items()}
             self._write_chunk(target, ids, chunks, refusal)
@@ -213,29 +235,40 @@ class TableContent:
         snapshot = open_snapshot(table, names[0], reference)
         table.client.flush()
         changes = list_changed_ids(table, "" if snapshot is None else snapshot.name)
-        ids, source = torch.as_tensor(changes.get(self.kind, ()), device="cpu"), self._find_source(snapshot)
-        ids = ids[ids < self.row_count]
+        ids = torch.as_tensor(changes.get(self.kind, ()), dtype=torch.int64, device="cpu")
         exact = replace(self, dtype=get_torch_dtype(target.dtype), initial_value=0)
+        exact._write_changed_rows(target, snapshot, ids, names, refusal)
+
+    def _write_changed_rows(
+        self, target: Table, snapshot: Table | None, ids: torch.Tensor, names: list[str], refusal: str | None
+    ) -> None:
+        ids, source = ids[ids < self.row_count], self._find_source(snapshot)
         for chunk_ids in (
-            self._split_ids(ids) if table.info.unwritten_rows == "error" and not self.kind else ()
+            self._split_ids(ids) if target.info.unwritten_rows == "error" and not self.kind else ()
         ):
             try:
-                exact._read_chunk(source, chunk_ids)
+                self._read_chunk(source, chunk_ids)
             except UnwrittenRowError as error:
                 raise UnsupportedOperationError(
-                    f"a load cannot make a row of table {table.name!r} unwritten again ({error}); "
+                    f"a load cannot make a row of table {target.name!r} unwritten again ({error}); "
                     f"call table.restore_snapshot({cast(Table, snapshot).name!r}) first"
                 ) from error
         for chunk_ids in self._split_ids(ids):
-            rows = exact._read_chunk(source, chunk_ids)
-            chunks = {name: rows[:, self._get_columns(name)] for name in names}
-            exact._write_chunk(target, chunk_ids, chunks, refusal)
+            self._copy_chunk(source, target, chunk_ids, names, refusal)
 
-    def _write_chunk(self, target: Table, ids: torch.Tensor, chunks: Entries, refusal: str | None) -> None:
-        notify_observers(self.table._get_observed_id(), ids.numpy())  # Also of the other ranks' shares.
-        if self.share[1] > 1:
-            is_own = ids % self.share[1] == self.share[0]
-            ids, chunks = ids[is_own], {name: chunk[is_own] for name, chunk in chunks.items()}
+    def _copy_chunk(
+        self, source: Table | None, target: Table, ids: torch.Tensor, names: list[str], refusal: str | None
+    ) -> None:
+        rows = self._read_chunk(source, ids)
+        self._write_chunk(target, ids, {name: rows[:, self._get_columns(name)] for name in names}, refusal)
+
+    def _select_share(self, ids: torch.Tensor) -> torch.Tensor | slice:
+        """Returns an index of the ids that this rank writes. The observers also learn of the others."""
+        notify_observers(self.table._get_observed_id(), ids.numpy())
+        return ids % self.share[1] == self.share[0] if self.share[1] > 1 else slice(None)
+
+    def _find_changed_ids(self, target: Table, ids: torch.Tensor, chunks: Entries) -> torch.Tensor:
+        """Returns a mask."""
         is_changed = torch.ones_like(ids, dtype=torch.bool)
         with contextlib.suppress(UnwrittenRowError):
             old_rows = self._add_initial_value(self._read_chunk(target, ids))
@@ -243,12 +276,21 @@ class TableContent:
             for name, chunk in chunks.items():
                 rounded_rows = chunk.to(get_torch_dtype(target.dtype)).to(self.dtype)
                 is_changed |= _find_changed_rows(old_rows[:, self._get_columns(name)], rounded_rows)
-        if not len(ids := ids[is_changed]):
-            return
+        return is_changed
+
+    def _check_writable(self, changed_ids: torch.Tensor, refusal: str | None) -> None:
         if refusal:
             raise UnsupportedOperationError(
-                f"the new values differ from table {self.table.name!r} in row {ids[0]}, and {refusal}"
+                f"the new values differ from table {self.table.name!r} in row {changed_ids[0]}, and {refusal}"
             )
+
+    def _write_chunk(self, target: Table, ids: torch.Tensor, chunks: Entries, refusal: str | None) -> None:
+        share = self._select_share(ids)
+        ids, chunks = ids[share], {name: chunk[share] for name, chunk in chunks.items()}
+        is_changed = self._find_changed_ids(target, ids, chunks)
+        if not len(ids := ids[is_changed]):
+            return
+        self._check_writable(ids, refusal)
         if not self.kind:
             target.put(ids, chunks["weight"][is_changed])
             return

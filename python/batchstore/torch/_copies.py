@@ -96,7 +96,7 @@ class TableCopy:
             self._scan_rows()
             self._is_scanned |= ids is not None
         elif rows is not None:
-            ids = ids[ids < len(row_checksums)]
+            ids = ids[(ids >= 0) & (ids < len(row_checksums))]
             if (_compute_row_checksums(rows[ids]) != row_checksums[ids]).any():
                 self._scan_rows()
         return has_new_version or self.has_new_values()

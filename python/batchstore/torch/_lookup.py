@@ -36,10 +36,12 @@ def resolve_handle(handle: torch.Tensor) -> Any:
     return target
 
 
-def convert_input(input: Any) -> torch.Tensor:
+def convert_input(input: Any, is_keyed: bool) -> torch.Tensor:
     if isinstance(input, torch.Tensor) and input.dtype in (torch.int32, torch.int64):
         return input.long()
-    return torch.tensor(convert_ids(input), device=input.device if isinstance(input, torch.Tensor) else "cpu")
+    return torch.tensor(
+        convert_ids(input, is_keyed), device=input.device if isinstance(input, torch.Tensor) else "cpu"
+    )
 
 
 def _copy_to_device(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
@@ -67,7 +69,8 @@ class TableLookup:
         self.device = input.device if input.is_cuda else weight.device
         self.ids, self.indices = _find_distinct_ids(input)
         self.id_array = self.ids.numpy()
-        if self.id_array.size and (last_id := self.id_array[-1]) >= weight.shape[0]:  # The table may grow.
+        last_id = self.id_array[-1] if self.id_array.size and not weight.table.is_keyed else -1
+        if last_id >= weight.shape[0]:  # The table may grow.
             raise InvalidArgumentError(
                 f"id {last_id} is out of range [0, {len(weight)}) of the module of {weight.table!r}"
             )
@@ -143,7 +146,10 @@ class PrefetchedInput:
         _check_not_capturing()
         check_weights(weights)
         self.features = features
-        self.inputs = [convert_input(input).clone() for input in inputs]
+        self.inputs = [
+            convert_input(input, weight.table.is_keyed).clone()
+            for weight, input in zip(weights, inputs, strict=True)
+        ]
         self.handle = create_handle(self)
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:

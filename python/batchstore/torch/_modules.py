@@ -8,6 +8,7 @@ import torch
 from torch.nn import functional
 
 from batchstore._arguments import check_type
+from batchstore._arrays import convert_ids
 from batchstore.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from batchstore.table import Table
 from batchstore.torch._autograd import GatheredRows, create_proxy
@@ -41,20 +42,22 @@ class TableModule(HandleHolder, torch.nn.Module):
         if "float" not in check_type("table", table, Table).dtype:
             raise ArgumentTypeError(f"table {table.name!r} has dtype {table.dtype}; expected floating point")
         row_count = table.row_count
-        if padding_idx is not None and not -row_count <= padding_idx < row_count:
+        if padding_idx is not None and not table.is_keyed and not -row_count <= padding_idx < row_count:
             raise InvalidArgumentError(f"padding_idx is {padding_idx}; expected [{-row_count}, {row_count})")
         self.num_embeddings = row_count
         self.embedding_dim = table.dim
-        self.padding_idx = None if padding_idx is None else padding_idx % row_count
         self.save_rows = save_rows
         self.norm_type = 2.0
         self.weight = open_weight(table, self.save_rows, requires_grad=not convert_flag("freeze", freeze))
+        self.padding_idx = padding_idx
         self.__dict__.update(_FIXED_OPTIONS)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in _FIXED_OPTIONS and value != _FIXED_OPTIONS[name]:
             raise UnsupportedOperationError(f"{name} is {value}; tables support only {_FIXED_OPTIONS[name]}")
-        if name == "padding_idx" and value is not None and value < 0:
+        if name == "padding_idx" and value is not None and self.table.is_keyed:
+            value = int(convert_ids(value, is_keyed=True))
+        elif name == "padding_idx" and value is not None and value < 0:
             value += self.num_embeddings
         super().__setattr__(name, convert_save_rows(value) if name == "save_rows" else value)
 
@@ -190,6 +193,7 @@ def _fetch_for_compiler(
                 "a compiled lookup cannot use a weight that functional_call substitutes"
             )
     handles = [module._handle for module in modules]
+    inputs = [input.long() if input.dtype == torch.uint64 else input for input in inputs]
     proxies = [module._proxy if module.weight.is_trainable else module._proxy.detach() for module in modules]
     table_rows = torch.ops.batchstore.lookup(handles, list(inputs), proxies, prefetched)
     embeddings = []

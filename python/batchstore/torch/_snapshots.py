@@ -40,7 +40,8 @@ class _ChangeSample:
 
     def has_changed_rows(self, table: Table, snapshot: Table) -> bool:
         """Compares the rows: a load may have written none, and all ranks must get the same result."""
-        ids = torch.from_numpy(self._ids[(self._ids >= 0) & (self._ids < snapshot.row_count)])
+        is_valid = table.is_keyed | ((self._ids >= 0) & (self._ids < snapshot.row_count))
+        ids = torch.from_numpy(self._ids[is_valid])
         with contextlib.suppress(UnwrittenRowError):
             return compute_checksum(table.get(ids)) != compute_checksum(snapshot.get(ids))
         return False
@@ -77,7 +78,7 @@ def _list_snapshot_names(table: Table) -> dict[int, str]:
 
 
 def list_changed_ids(table: Table, snapshot_name: str) -> dict[str, NDArray[np.int64]]:
-    """Returns the ids that were written after the snapshot, or ever if `snapshot_name` is empty.
+    """Returns the ids that were written or deleted after the snapshot, or ever if `snapshot_name` is empty.
 
     The keys are the kinds of optimizer states, and "" for the rows. See docs/formats/backup.md.
     """
@@ -87,13 +88,18 @@ def list_changed_ids(table: Table, snapshot_name: str) -> dict[str, NDArray[np.i
         with path.open("rb") as file:
             header_bytes = int.from_bytes(file.read(_HEADER_LENGTH_BYTES), "little")
             header = json.loads(file.read(header_bytes))
-        ids_by_kind = {}
-        for name, tensor in header.items():
-            if name.endswith("ids_and_checksums"):
-                offset = _HEADER_LENGTH_BYTES + header_bytes + tensor["data_offsets"][0]
-                pairs = np.fromfile(path, "<i8", 2 * tensor["shape"][0], offset=offset)
-                ids_by_kind[name.rpartition(".")[0]] = np.sort(pairs[::2])
-        return ids_by_kind
+
+        def read_first_column(name: str) -> NDArray[np.int64]:
+            offset = _HEADER_LENGTH_BYTES + header_bytes + header[name]["data_offsets"][0]
+            row_count, column_count = header[name]["shape"]
+            return np.fromfile(path, np.int64, row_count * column_count, offset=offset)[::column_count]
+
+        deleted_keys = read_first_column("deleted_keys") if table.is_keyed else np.zeros(0, np.int64)
+        return {
+            name.rpartition(".")[0]: np.union1d(read_first_column(name), deleted_keys)
+            for name in header
+            if name.endswith("ids_and_checksums")
+        }
 
 
 def find_or_create_snapshot(table: Table) -> Table:

@@ -14,6 +14,7 @@ from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._content import ROW_STEP, TableContent, describe_content
 from batchstore.torch._copies import CopyMonitor, TableCopy, compute_checksum
 from batchstore.torch._inherited_state import InheritedState, find_stored_state, make_foreign_state_error
+from batchstore.torch._keyed_content import make_content
 from batchstore.torch._snapshots import is_reference
 from batchstore.torch._weight import TableWeight
 
@@ -92,7 +93,7 @@ class TableState(MutableMapping[str, Any]):
 
     def _make_content(self, initial_value: float | None = None) -> TableContent:
         weight, inherited_state = self._weight, self.inherited_state
-        return TableContent(
+        return make_content(
             weight.table,
             len(weight),
             torch.promote_types(get_torch_dtype(weight.table.dtype), torch.float32),
@@ -274,9 +275,6 @@ class AdamState(TableState):
         super().replace_entries(entries)
         self.counts[COUNTED_STEP] = _convert_count(self.counts.get(COUNTED_STEP, self.counts["step"]))
 
-    def _make_zero_counts(self) -> torch.Tensor:
-        return torch.zeros((), device="cpu").expand(len(self._weight), 1)
-
     def _write_entries(
         self, content: TableContent, entries: dict[str, torch.Tensor], counts: dict[str, Any], is_needed: bool
     ) -> bool:
@@ -284,7 +282,7 @@ class AdamState(TableState):
             map(is_reference, entries.values())
         )
         if is_reset:
-            entries = entries | {ROW_STEP: self._make_zero_counts()}
+            entries = entries | {ROW_STEP: content.make_zero_counts(entries)}
         if is_written := super()._write_entries(content, entries, counts, is_needed):
             self._last_step = (0, 0)
             if is_reset:
@@ -303,7 +301,7 @@ class AdamState(TableState):
             and any(copy.is_changed() for copy in copies.values())
         )
         if entries and (has_old_counts or ROW_STEP not in entries) and not is_reference(entries["exp_avg"]):
-            entries = entries | {ROW_STEP: self._make_zero_counts()}
+            entries = entries | {ROW_STEP: self._make_content().make_zero_counts(entries)}
         super().load_entries(entries, counts, initial_value, source)
 
     def prepare_step(self, group: Mapping[str, Any], ids: NDArray[np.int64]) -> None:
@@ -315,7 +313,7 @@ class AdamState(TableState):
             and self._make_content().fits_in_memory(self._widths)
         ):
             self._check_ownership()
-            self._tensors[ROW_STEP] = self._make_zero_counts()
+            self._tensors[ROW_STEP] = self._make_content().make_zero_counts({})
         super().prepare_step(group, ids)
         row_id, last_count = self._last_step
         checked_ids = [row_id] * (step < last_count) + (

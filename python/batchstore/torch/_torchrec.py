@@ -38,7 +38,8 @@ def _find_table(source: Source, config: BaseEmbeddingConfig) -> Table:
     if not isinstance(source, Client) and config.name not in source:
         raise InvalidArgumentError(f"source has no table for the configuration {config.name!r}")
     table = source.open_table(config.name) if isinstance(source, Client) else source[config.name]
-    if (table.row_count, table.dim) != (shape := (config.num_embeddings, config.embedding_dim)):
+    shape = (config.num_embeddings, config.embedding_dim)
+    if table.dim != config.embedding_dim or not (table.is_keyed or table.row_count == config.num_embeddings):
         raise InvalidArgumentError(f"the configuration {config.name!r} has shape {shape}, unlike {table!r}")
     return table
 

@@ -23,6 +23,7 @@ from batchstore.torch._copies import CopyMonitor, compute_checksum
 from batchstore.torch._deferred_zero_grad import DeferredZeroGrad
 from batchstore.torch._fork import ForkOwnership
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
+from batchstore.torch._keyed_content import make_content
 from batchstore.torch._options import SaveRows
 from batchstore.torch._snapshots import drop_unreferenced_snapshots, is_reference
 from batchstore.torch._version import disable_compilation, forbid_data_access, forbid_data_assignment
@@ -191,16 +192,26 @@ class TableWeight(torch.nn.Parameter):
     def _make_content(self, save_rows: SaveRows) -> TableContent:
         """The entry of a weight that was never trainable needs no snapshot."""
         widths, is_initial = {"weight": self.shape[1]}, not self._was_trainable and save_rows != "snapshot"
-        return TableContent(self.table, len(self), self.dtype, widths, save_rows, is_initial=is_initial)
+        dtype = get_torch_dtype(self.table.dtype) if self.table.is_keyed else self.dtype
+        return make_content(self.table, len(self), dtype, widths, save_rows, is_initial=is_initial)
+
+    def _check_dense(self, operation: str) -> None:
+        if self.table.is_keyed:
+            raise UnsupportedOperationError(
+                f"{operation} needs a matrix with a row per id, but table {self.table.name!r} is keyed. "
+                "Use state_dict() or table.scan(), or save_rows=False to pickle only the table's handle."
+            )
 
     def read_rows(self) -> torch.Tensor:
         """Returns a copy on the weight's device, which the program may change."""
+        self._check_dense("a local copy")
         self._copy_monitor.check_copies()
         return self._make_content(self.save_rows).read_matrices(["weight"])["weight"].to(self.device)
 
     @disable_compilation
     def detach(self) -> torch.Tensor:
         """Returns a copy on the CPU. After a change of it, the weight's next use raises."""
+        self._check_dense("detach() or .data")
         self._copy_monitor.check_copies()
         self._copy_monitor.add_copy(
             copy := self._make_content(self.save_rows).copy_matrices(["weight"])["weight"]
@@ -317,8 +328,16 @@ ForkingPickler.register(TableWeight, lambda weight: weight.share_memory_().reduc
 forbid_data_assignment((TableWeight, _OpaqueView))
 
 
+def _get_weight_shape(table: Table) -> tuple[int, int]:
+    """A keyed table's gradient has the keys as its indices, which may be negative or exceed any size.
+
+    torch does not check them, so the size must make grad.to_dense() fail to allocate.
+    """
+    return 2**59 // table.dim if table.is_keyed else table.row_count, table.dim
+
+
 def _find_trainable_weight(table: Table) -> TableWeight | None:
-    shape = (table.row_count, table.dim)
+    shape = _get_weight_shape(table)
     for reference in _weights.valuerefs():
         if (weight := reference()) is None or not weight.requires_grad or weight.shape != shape:
             continue
@@ -334,7 +353,7 @@ def open_weight(table: Table, save_rows: SaveRows, requires_grad: bool) -> Table
         if (weight := _find_trainable_weight(table)) is not None:
             weight.ownership.claim_weight()
             return weight
-    shape, dtype = (table.row_count, table.dim), get_torch_dtype(table.dtype)
+    shape, dtype = _get_weight_shape(table), get_torch_dtype(table.dtype)
     return TableWeight(table, save_rows, shape, dtype, torch.device("cpu"), requires_grad)
 
 

@@ -101,10 +101,10 @@ def run_checks(rank, rank_count, check, tables, directory):
         check(rank, rank_count, table, directory / str(save_rows), save_rows)
 
 
-@pytest.mark.parametrize("rank_count", [1, 2])
+@pytest.mark.parametrize(("rank_count", "key_type"), [(1, "row_id"), (2, "row_id"), (2, "uint64")])
 @pytest.mark.parametrize("check", [check_lightning, check_accelerate])
-def test_resumed_run_has_identical_rows(create_table, tmp_path, check, rank_count):
-    tables = [create_table(unwritten_rows="random", initial_scale=1) for _ in range(2)]
+def test_resumed_run_has_identical_rows(create_table, tmp_path, check, rank_count, key_type):
+    tables = [create_table(unwritten_rows="random", initial_scale=1, key_type=key_type) for _ in range(2)]
     if rank_count == 1:
         run_checks(0, 1, check, tables, tmp_path)
     else:

@@ -7,6 +7,7 @@ import runpy
 import batchstore.torch
 import pytest
 import torch
+from support.keyed_tables import generate_keys
 from support.local_cluster import REPOSITORY
 from support.torch_models import ALL_IDS, Model, run_ranks, run_steps
 from torch.testing import assert_close
@@ -219,8 +220,9 @@ def check_fused_optimizer(rank, table, save_rows):
 
 
 @pytest.mark.parametrize("save_rows", [None, "snapshot"])
-def test_fused_optimizer_restores_the_state(create_table, tmp_path, save_rows):
-    run_ranks(tmp_path, check_fused_optimizer, create_table(), save_rows)
+@pytest.mark.parametrize("key_type", ["row_id", "uint64"])
+def test_fused_optimizer_restores_the_state(create_table, tmp_path, save_rows, key_type):
+    run_ranks(tmp_path, check_fused_optimizer, create_table(key_type=key_type), save_rows)
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
@@ -281,3 +283,29 @@ def test_a_sequence_collection_trains_like_torchrec(tables, mode):
 def test_a_sequence_collection_refuses_different_dimensions(tables):
     with pytest.raises(batchstore.InvalidArgumentError, match=r"embedding_dim values \[4, 8\]"):
         batchstore.torch.EmbeddingCollection(tables, make_sequence_configs(8))
+
+
+@pytest.mark.parametrize("name", ["EmbeddingBagCollection", "EmbeddingCollection"])
+def test_raw_keys_train_like_their_indices(create_table, name):
+    keys, is_pooled = torch.from_numpy(generate_keys(100).view("int64")), name == "EmbeddingBagCollection"
+    config_type = torchrec.EmbeddingBagConfig if is_pooled else torchrec.EmbeddingConfig
+    configs = [config_type(100, 4, "ads", feature_names=["a", "b"])]
+    table = create_table(500, key_type="uint64", unwritten_rows="random", initial_scale=1)
+    collection = getattr(batchstore.torch, name)({"ads": table}, configs, freeze=False)
+    (weight,) = (reference := getattr(torchrec, name)(configs)).parameters()
+    weight.data = table.get(keys)
+    for model, ids, optimizer in (
+        (collection, keys, batchstore.torch.Adagrad(collection, 0.1)),
+        (reference, ALL_IDS, torch.optim.Adagrad([weight], 0.1)),
+    ):
+        for features in map(generate_features, range(5)):
+            output = model(
+                torchrec.KeyedJaggedTensor.from_lengths_sync(
+                    FEATURE_NAMES, ids[features.values()], features.lengths()
+                )
+            )
+            sum(each.values().sin().sum() for each in ([output] if is_pooled else output.values())).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+    assert_close(table.get(keys), weight.detach())
+    assert 0 < table.count_rows() < 100
