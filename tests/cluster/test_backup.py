@@ -110,7 +110,7 @@ def test_incomplete_mixed_or_damaged_backup_creates_no_table(source, target, tmp
         (content[:-1], "truncated"),
         (content[:1030], "truncated"),
         (content[:1030] + bytes([content[1030] ^ 1]) + content[1031:], "is corrupt"),
-        (content.replace(b'version\\":1', b'version\\":2'), "has version 2"),
+        (content.replace(b'version\\":1', b'version\\":3'), "has version 3"),
         (content.replace(b"part_index", b"part_indey"), "malformed"),
     ):
         first.write_bytes(damaged_content)
