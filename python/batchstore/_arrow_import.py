@@ -29,8 +29,8 @@ _MAX_BATCH_ROW_COUNT = 65536
 
 
 def is_arrow_data(value: object) -> bool:
-    """Tables, record batches and readers of pyarrow, and the data frames of Polars and pandas."""
-    return hasattr(value, "__arrow_c_stream__")
+    """Tables, record batches, readers and datasets of pyarrow, and other libraries' data frames."""
+    return hasattr(value, "__arrow_c_stream__") or hasattr(value, "scanner")
 
 
 def is_arrow_input(value: object) -> bool:
@@ -108,6 +108,8 @@ class ArrowSpool:
             if isinstance(source, InputFile):
                 batches = self._read_file(stack.enter_context(source.open_file()))
             else:
+                if hasattr(source, "scanner"):
+                    source = source.scanner(columns=[self._id_column, self._row_column]).to_reader()
                 batches = self._arrow.RecordBatchReader.from_stream(source)
                 self._check_schema(batches.schema)
             for batch in batches:

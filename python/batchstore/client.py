@@ -1,6 +1,7 @@
 """The connection to a cluster, and its catalog of tables."""
 
 import contextlib
+import io
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -216,7 +217,7 @@ class Client(Connection):
         memory. `dtype` converts the rows. For the other formats, `keys` is a .npy file with a key per row.
         `rows` is the expected key count, if that is above the number of imported keys.
         """
-        paths = [paths] if isinstance(paths, str | os.PathLike) or is_arrow_data(paths) else paths
+        paths = [paths] if isinstance(paths, str | os.PathLike | io.IOBase) or is_arrow_data(paths) else paths
         paths = list(paths) if isinstance(paths, Iterable) else [paths]
         is_arrow = (id_column, row_column) != (None, None) or any(map(is_arrow_input, paths))
         if is_arrow and (tensor or shape or part_index or part_count != 1 or order != "checked" or keys):

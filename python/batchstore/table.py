@@ -285,7 +285,7 @@ class Table:
 
     def count_rows(self) -> int:
         """Returns the number of keys of a keyed table."""
-        return _native.count_rows(self._get_native_table())
+        return _native.count_rows(self._resolve_native_table())
 
     def scan(self, *, max_bytes: int = _BATCH_BYTES) -> Iterator[tuple[NDArray[np.uint64], NDArray[Any]]]:
         """Yields the keys and rows of a keyed table in no particular order, about `max_bytes` at a time.
@@ -297,9 +297,10 @@ class Table:
             yield np.frombuffer(keys, np.uint64), np.frombuffer(rows, dtype).reshape(-1, self.dim)
 
     def _scan_bytes(self, max_bytes: int = _BATCH_BYTES) -> Iterator[tuple[bytearray, bytearray]]:
+        native_table = self._resolve_native_table()
         cursor: int | None = 0
         while cursor is not None:
-            keys, rows, cursor = _native.scan_table(self._get_native_table(), cursor, max_bytes)
+            keys, rows, cursor = _native.scan_table(native_table, cursor, max_bytes)
             if keys:
                 yield keys, rows
 
@@ -350,6 +351,8 @@ class Table:
                     f"{path}: tensor, written_only, part_index, part_count and since need a .safetensors file"
                 )
             columns = check_text("id_column", id_column), check_text("row_column", row_column)
+            if id_column == row_column:
+                raise InvalidArgumentError(f"id_column and row_column are both {id_column!r}")
             with contextlib.closing(_native.ExportSource(self._get_native_table(), uses_snapshot)) as source:
                 batches = Table(self.client, source.open_table())._read_batches(on_progress)
                 write_arrow_file(path, columns, self.dim, self.dtype, batches, storage_options)
@@ -371,6 +374,8 @@ class Table:
             yield ids, rows
             row_count += len(ids)
             on_progress(row_count, max(row_count, self.row_count))
+        if 0 < row_count < self.row_count:  # A keyed table's total was an estimate.
+            on_progress(row_count, row_count)
 
     def _read_id_ranges(self) -> Batches:
         """Each lookup is small enough to end within the timeout at a low read budget."""
@@ -396,12 +401,22 @@ class Table:
             native_table = self._open_native_table()
             if not self._follows_name and native_table.get_creation_id() != self.creation_id:
                 raise NotFoundError(f"{self!r} was dropped; its name now refers to another table")
-            info = TableInfo(*native_table.get_info())
-            if (info.dim, info.dtype, info.key_type) != (self.dim, self.dtype, self._info.key_type):
-                raise NotFoundError(
-                    f"{self!r} was replaced by one with rows of {info.dim} {info.dtype}; open it again"
-                )
-            native_table = native_tables.setdefault(self, native_table)
+            native_table = native_tables.setdefault(self, self._check_row_type(native_table))
+        return native_table
+
+    def _resolve_native_table(self) -> _native.Table:
+        """Returns a handle that stays with one table, even if this one follows a name."""
+        if not self._follows_name:
+            return self._get_native_table()
+        return self._check_row_type(self.client._get_handles().client.open_table(self.name, False, 0, None))
+
+    def _check_row_type(self, native_table: _native.Table) -> _native.Table:
+        info = TableInfo(*native_table.get_info())
+        if (info.dim, info.dtype, info.key_type) != (self.dim, self.dtype, self._info.key_type):
+            raise NotFoundError(
+                f"{self!r} was replaced by one with rows of {info.dim} {info.dtype} and the key type "
+                f"{info.key_type}; open it again"
+            )
         return native_table
 
     def _prepare_output(self, ids: NDArray[np.int64], as_tensor: bool, out: Any) -> Output:
@@ -489,6 +504,13 @@ class _OptimizerState(Table):
         self._parent = parent
         self._kind = kind
         super().__init__(parent.client, parent._get_native_table().open_optimizer_state(kind))
+
+    def export(self, path: PathLike, **options: Any) -> None:
+        if self.is_keyed:
+            raise InvalidArgumentError(
+                f"the optimizer state of the keyed table {self._parent.name!r} is part of that table's backup"
+            )
+        super().export(path, **options)
 
     def _get_observed_id(self) -> int:
         return self._parent.creation_id

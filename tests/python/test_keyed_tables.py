@@ -201,6 +201,19 @@ def test_handles_follow_a_migration(table):
     assert scan_to_dict(table) == make_dict(KEYS[50:], ROWS[50:] * np.repeat([1, 2], [50, 200])[:, None])
 
 
+def test_a_handle_that_follows_a_name_reads_the_current_keys(table, create_keyed_table, create_table, client):
+    handle = client.open_table(table.name, follow_name=True)
+    assert scan_to_dict(handle) == make_dict(KEYS, handle.get(KEYS)) == make_dict(KEYS, ROWS)
+    (new_table := create_keyed_table(50)).put(KEYS[:9], ROWS[-9:])
+    client.rename_table(new_table.name, table.name, replace=True)
+    assert (handle.count_rows(), scan_to_dict(handle)) == (9, make_dict(KEYS[:9], ROWS[-9:]))
+    assert_array_equal(handle.get(KEYS[:10]), [*ROWS[-9:], np.zeros(4)])
+    client.rename_table(create_table().name, table.name, replace=True)
+    for call in (handle.count_rows, lambda: handle.get([0])):
+        with pytest.raises(batchstore.NotFoundError):
+            call()
+
+
 def test_one_call_mixes_keyed_and_dense_tables(table, create_table, client):
     dense_table = create_table(300)
     client.write_many([Put(dense_table, range(300), ROWS), Delete(table, KEYS[1:])])

@@ -9,6 +9,7 @@ import uuid
 import batchstore
 import numpy as np
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 import s3fs
@@ -69,11 +70,13 @@ def test_ordinary_parquet_files_import(import_table, tmp_path, keys, row_type, o
     assert (table.dtype, table.info.key_type) == ("float32", "uint64")
 
 
-@pytest.mark.parametrize("form", ["file", "stream", "table", "reader"])
+@pytest.mark.parametrize("form", ["file", "stream", "table", "reader", "dataset"])
 def test_arrow_data_imports(import_table, tmp_path, form):
     keys = np.arange(-150, 150, dtype=np.int16)
     data = make_data(pa.array(keys).dictionary_encode())
-    source = {"table": data, "reader": data.to_reader(64)}.get(form, tmp_path / "data.arrow")
+    source = {"table": data, "reader": data.to_reader(64), "dataset": ds.dataset(data)}.get(
+        form, tmp_path / "data.arrow"
+    )
     if form in ("file", "stream"):
         with getattr(pa.ipc, f"new_{form}")(
             source, data.schema, options=pa.ipc.IpcWriteOptions(compression="lz4")
@@ -190,6 +193,18 @@ def test_an_export_has_the_rows_of_one_instant(import_table, tmp_path):
     table.export(path := tmp_path / "a.parquet", progress=lambda *_: table.delete(keys))
     assert pq.ParquetFile(path).num_row_groups > 1
     assert sorted(pq.read_table(path, columns=["id"])["id"].to_pylist()) == sorted(keys.tolist())
+
+
+def test_invalid_exports_are_refused(import_table, tmp_path):
+    table, path = import_table(make_data()), tmp_path / "a.parquet"
+    for source, options, message in (
+        (table, {"row_column": "id"}, "are both 'id'"),
+        (table, {"written_only": True}, "need a .safetensors file"),
+        (table.open_optimizer_state("adam"), {}, "part of that table's backup"),
+    ):
+        with pytest.raises(batchstore.InvalidArgumentError, match=message):
+            source.export(path, **options)
+    assert not list(tmp_path.iterdir())
 
 
 def interrupt_transfer(*_):
