@@ -1,7 +1,8 @@
 """Concurrent clients run seeded random programs on a keyed table while nodes fail. Dicts predict each result.
 
 Each key has one writing client, so its states form a sequence, against which the other clients check their
-reads. All clients also race to create further keys. The keys of all share the table's index pages and rows.
+reads. All clients also race to create further keys, and to write and delete a few contended ones. All keys
+share the index pages and reuse each other's rows.
 """
 
 import os
@@ -21,6 +22,7 @@ from support.keyed_tables import generate_keys, scan_to_dict
 
 FIRST_SEED = int(os.environ.get("BATCHSTORE_KEYED_SEED", "0"))
 CLIENT_COUNT, OWNED_KEY_COUNT, RACED_KEY_COUNT, MIN_CALL_COUNT = 4, 40, 8, 15
+CONTENDED_KEYS = [11, 12, 13, 14, 15, 16]  # Each is missing, or has itself in every element.
 DIMENSION = 4
 EXPIRY_MARGIN_SECONDS = 2
 
@@ -29,6 +31,12 @@ Row = tuple[float, ...] | None  # None is a missing key.
 
 def add_rows(row: Row, delta: np.ndarray) -> Row:
     return tuple((delta + (row or 0)).tolist())
+
+
+def read_contended_keys(table: batchstore.Table) -> dict[int, list[int]]:
+    rows, _, is_written = table.get_versioned(CONTENDED_KEYS)
+    assert (rows == np.where(is_written, CONTENDED_KEYS, 0)[:, None]).all()
+    return {key: [key] * DIMENSION for key in np.compress(is_written, CONTENDED_KEYS).tolist()}
 
 
 @dataclass
@@ -58,6 +66,15 @@ class Worker:
             keys = self.generator.sample(self.own_keys, self.generator.randint(1, 8))
             self.write_keys(self.generator.choice(["put", "add", "step", "swap", "delete", "delete"]), keys)
             self.check_reads(self.generator.choices(list(self.models), k=16))
+            self.use_contended_keys()
+
+    def use_contended_keys(self) -> None:
+        keys = self.generator.sample(CONTENDED_KEYS, 3)
+        if self.generator.random() < 0.5:
+            self.table.put(keys, [[key] * DIMENSION for key in keys])
+        else:
+            self.table.delete(keys)
+        read_contended_keys(self.table)
 
     def write_keys(self, kind: str, keys: list[int]) -> None:
         keys = keys[:1] if kind == "swap" else keys
@@ -122,6 +139,7 @@ class Scenario:
     def check_table(self) -> None:
         expected_rows = {key: list(row) for key, model in self.models.items() if (row := model.rows[-1])}
         expected_rows |= {key: [CLIENT_COUNT] * DIMENSION for key in self.raced_keys}
+        expected_rows |= read_contended_keys(self.table)
         assert scan_to_dict(self.table) == expected_rows
         assert self.table.count_rows() == len(expected_rows)
         square_sums = self.table.open_optimizer_state("adagrad").get(list(self.models)).tolist()
@@ -149,13 +167,14 @@ class Scenario:
 
     def expire_keys(self) -> None:
         """The workers keep rewriting a third of their keys, which must all survive with their states."""
+        stale_count = len(self.raced_keys) + len(read_contended_keys(self.table))
         cutoff_time = time.time()
         time.sleep(EXPIRY_MARGIN_SECONDS)
         kept_keys = {worker: worker.own_keys[::3] for worker in self.workers}
         for worker, keys in kept_keys.items():
             worker.write_keys("add", keys)
         stale_keys = set(self.models).difference(*kept_keys.values())
-        stale_count = sum(self.models[key].rows[-1] is not None for key in stale_keys) + len(self.raced_keys)
+        stale_count += sum(self.models[key].rows[-1] is not None for key in stale_keys)
         with ThreadPoolExecutor(1) as executor:
             result = executor.submit(lambda: self.table.delete_stale_rows(time.time() - cutoff_time))
             while not result.done():
