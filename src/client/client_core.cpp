@@ -131,28 +131,20 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
       std::move(on_complete));
 }
 
-CallId ClientCore::get_keys(std::span<const TableRows> lookups, const LookupOptions& options,
-                            Duration deadline, StatusCallback on_complete) {
-  std::vector<client::KeyedLookupCall::Request> requests;
-  for (const TableRows& lookup : lookups) {
-    auto& request = requests.emplace_back(state_->tables.get_table(*lookup.table), nullptr, lookup.ids,
-                                          lookup.rows, lookup.versions);
-    if (lookup.parent != nullptr)
-      request.state = std::exchange(request.table, state_->tables.get_table(*lookup.parent));
-  }
+CallId ClientCore::get_keys(StoredRowReader& reader, std::span<const TableRows> lookups,
+                            const LookupOptions& options, Duration deadline, StatusCallback on_complete) {
   return state_->context.calls.start_call(
-      std::make_unique<client::KeyedLookupCall>(
-          client::KeyedContext{state_->context, *this, state_->index_cache}, std::move(requests), options,
-          deadline, std::move(on_complete)),
+      std::make_unique<client::KeyedLookupCall>(state_->context, state_->index_cache, reader, lookups,
+                                                options, deadline, std::move(on_complete)),
       client::CallRegistry::kNoDeadline);
 }
 
 CallId ClientCore::write_keys(const TableSpec& table, const KeyedWrite& write, Duration deadline,
                               StatusCallback on_complete) {
   return state_->context.calls.start_call(
-      std::make_unique<client::KeyedWriteCall>(
-          client::KeyedContext{state_->context, *this, state_->index_cache}, state_->tables.get_table(table),
-          write, deadline, std::move(on_complete)),
+      std::make_unique<client::KeyedWriteCall>(state_->context, state_->index_cache, *this,
+                                               state_->tables.get_table(table), write, deadline,
+                                               std::move(on_complete)),
       client::CallRegistry::kNoDeadline, state_->check_role(Role::kWriter));
 }
 

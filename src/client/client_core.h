@@ -61,9 +61,20 @@ struct LookupOptions {
   LookupShare share;  // The call validates all ids, but reads and writes the outputs of only these.
 };
 
+// Runs the lookups of stored rows for ClientCore::get_keys. Its callbacks run on that core's thread.
+class StoredRowReader {
+ public:
+  virtual ~StoredRowReader() = default;
+  // Like ClientCore::get_rows, except that the TableSpecs must stay valid until `on_complete` runs.
+  virtual CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
+                          StatusCallback on_complete) = 0;
+  // The callback may run after this has returned.
+  virtual void cancel_call(CallId call) = 0;
+};
+
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of
 // batchstore/client.h.
-class ClientCore final : public PeerReader {
+class ClientCore final : public PeerReader, public StoredRowReader {
  public:
   // `runtime` and `network` must outlive the core. With a null `layout`, the core learns it from the
   // coordinators in `config`, and a catalog call must succeed before any call on a table.
@@ -79,7 +90,7 @@ class ClientCore final : public PeerReader {
   }
   // Requires 1 to kMaxLookupTables `lookups`, all of one pool. They share their plans.
   CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
-                  StatusCallback on_complete);
+                  StatusCallback on_complete) override;
 
   // `expected_version` applies to kCompareAndSet, which takes one id. `incarnation` defaults to that of
   // `table`.
@@ -98,8 +109,9 @@ class ClientCore final : public PeerReader {
 
   // The calls above take the stored rows of a keyed table, and these its keys. They also fail with kTableFull
   // if the table has been resized since its entry was read. An optimizer's state counts as two of `lookups`.
-  CallId get_keys(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
-                  StatusCallback on_complete);
+  // `reader` is this core, or outlives the call.
+  CallId get_keys(StoredRowReader& reader, std::span<const TableRows> lookups, const LookupOptions& options,
+                  Duration deadline, StatusCallback on_complete);
   CallId write_keys(const TableSpec& table, const KeyedWrite& write, Duration deadline,
                     StatusCallback on_complete);
 

@@ -267,7 +267,8 @@ void ClientThread::start_lookups(const OperationPointer& operation) {
     options.uses_cache = remaining[0]->uses_cache;
     remaining[0]->call =
         is_keyed
-            ? engine_->core->get_keys(lookups, options, operation->deadline, make_call_callback(operation))
+            ? engine_->core->get_keys(*dispatcher_, lookups, options, operation->deadline,
+                                      make_call_callback(operation))
             : dispatcher_->get_rows(lookups, options, operation->deadline, make_call_callback(operation));
   }
 }

@@ -14,19 +14,18 @@ void merge_status(Status& total, Status status);
 
 // All methods and callbacks run on the thread of `engine`. A lookup thread never waits for that one, and a
 // lookup for which no thread can be had runs on the engine's core.
-class LookupDispatcher {
+class LookupDispatcher final : public StoredRowReader {
  public:
   explicit LookupDispatcher(ClientEngine& engine);
-  ~LookupDispatcher();
+  ~LookupDispatcher() override;
 
-  // Like ClientCore::get_rows, except that the TableSpecs must stay valid until `on_complete` runs.
   CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, Duration deadline,
-                  StatusCallback on_complete);
+                  StatusCallback on_complete) override;
   // The same with a given `split`.
   CallId get_rows(std::span<const TableRows> lookups, const LookupOptions& options, const LookupSplit& split,
                   Duration deadline, StatusCallback on_complete);
-  // Also takes the ids of the core's calls. The callback of a lookup may run after it has returned.
-  void cancel_call(CallId call);
+  // Also takes the ids of the core's calls.
+  void cancel_call(CallId call) override;
   // Cancels the lookups on the threads, joins those, and runs the callbacks.
   void stop();
 

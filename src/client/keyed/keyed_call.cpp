@@ -4,10 +4,10 @@
 
 namespace batchstore::client {
 
-size_t KeyedCall::get_slice_size(const TableContext& table) {
+size_t KeyedCall::get_slice_size(const TableSpec& table) {
   constexpr size_t kMaxSliceBytes = size_t{32} << 20U;
   constexpr size_t kMaxSliceKeys = 65536;
-  return std::min(kMaxSliceBytes / table.row_bytes, kMaxSliceKeys);
+  return std::min(kMaxSliceBytes / get_stored_row_bytes(table), kMaxSliceKeys);
 }
 
 Status KeyedCall::make_table_full_status(const TableSpec& table, uint64_t key) {
@@ -20,19 +20,6 @@ Status KeyedCall::make_table_full_status(const TableSpec& table, uint64_t key) {
 
 Status KeyedCall::make_missing_key_status(const TableSpec& table, uint64_t key) {
   return {ErrorCode::kUnwrittenRow, fmt::format("key {} of table '{}' does not exist", key, table.name)};
-}
-
-void KeyedCall::start_subcall(absl::FunctionRef<CallId(StatusCallback)> start, StatusCallback on_result) {
-  const uint64_t number = next_subcall_number_++;
-  const CallId subcall = start([this, number, on_result = std::move(on_result)](Status status) mutable {
-    subcalls_.erase(number);
-    on_result(std::move(status));
-  });
-  subcalls_.emplace(number, subcall);
-}
-
-void KeyedCall::stop() {
-  while (has_subcalls()) context_.core.cancel_call(subcalls_.begin()->second);
 }
 
 }  // namespace batchstore::client

@@ -8,25 +8,28 @@
 
 namespace batchstore::client {
 
-KeyedLookupCall::Lookup::Lookup(Request lookup_request)
-    : request(std::move(lookup_request)),
-      source(request.state ? *request.state : *request.table),
-      layout(request.table->spec) {}
+KeyedLookupCall::Lookup::Lookup(const TableRows& table_rows)
+    : table(table_rows.parent != nullptr ? *table_rows.parent : *table_rows.table),
+      state(table_rows.parent != nullptr ? std::optional(*table_rows.table) : std::nullopt),
+      keys(table_rows.ids),
+      rows(table_rows.rows),
+      versions(table_rows.versions),
+      layout(table) {}
 
-KeyedLookupCall::KeyedLookupCall(const KeyedContext& context, std::vector<Request> requests,
-                                 const LookupOptions& options, Duration deadline, StatusCallback on_complete)
-    : KeyedCall(context, deadline, std::move(on_complete)), options_(options) {
+KeyedLookupCall::KeyedLookupCall(ClientContext& context, IndexCache& cache, StoredRowReader& reader,
+                                 std::span<const TableRows> requests, const LookupOptions& options,
+                                 Duration deadline, StatusCallback on_complete)
+    : KeyedCall(context, cache, deadline, std::move(on_complete)), reader_(reader), options_(options) {
   lookups_.reserve(requests.size());
-  for (Request& request : requests) lookups_.emplace_back(std::move(request));
+  for (const TableRows& request : requests) lookups_.emplace_back(request);
 }
 
 void KeyedLookupCall::start() {
   generations_ = {};
   result_ = {};
   for (Lookup& lookup : lookups_) {
-    const Request& request = lookup.request;
-    Status status = validate_buffer_sizes(get_row_bytes(lookup.source.spec.options), request.keys.size(),
-                                          request.rows.size(), request.versions.size());
+    Status status = validate_buffer_sizes(get_row_bytes(lookup.get_source().options), lookup.keys.size(),
+                                          lookup.rows.size(), lookup.versions.size());
     if (!status.ok()) return finish(std::move(status));
     lookup.slice_end = 0;
     lookup.data_reads.clear();
@@ -36,14 +39,14 @@ void KeyedLookupCall::start() {
 }
 
 void KeyedLookupCall::stop() {
-  KeyedCall::stop();
+  if (round_call_ != 0) reader_.cancel_call(round_call_);
   if (options_.generations != nullptr) options_.generations->intersect_with(generations_);
   if (options_.timing.phases != nullptr) *options_.timing.phases = phases_;
 }
 
 Status KeyedLookupCall::describe_timeout() const {
   return {ErrorCode::kTimeout, fmt::format("timed out reading keys of table '{}'; {}",
-                                           lookups_.front().source.spec.name, describe_phases(phases_))};
+                                           lookups_.front().get_source().name, describe_phases(phases_))};
 }
 
 void KeyedLookupCall::add_page_read(Lookup& lookup, uint32_t index, uint32_t level) {
@@ -52,19 +55,17 @@ void KeyedLookupCall::add_page_read(Lookup& lookup, uint32_t index, uint32_t lev
 }
 
 void KeyedLookupCall::start_slice(Lookup& lookup) {
-  const KeyedContext& context = get_context();
   lookup.slice_begin = lookup.slice_end;
-  const size_t size =
-      std::min(lookup.request.keys.size() - lookup.slice_begin, get_slice_size(*lookup.request.table));
+  const size_t size = std::min(lookup.keys.size() - lookup.slice_begin, get_slice_size(lookup.table));
   if (size == 0) return;
   lookup.slice_end += size;
-  if (context.client.options.deduplicate)
-    lookup.repeats = RepeatIndex(lookup.request.keys.subspan(lookup.slice_begin, size));
-  const uint64_t table = lookup.request.table->spec.get_origin_id();
+  if (get_context().options.deduplicate)
+    lookup.repeats = RepeatIndex(lookup.keys.subspan(lookup.slice_begin, size));
+  const uint64_t table = lookup.table.get_origin_id();
   const auto find_cached_row = [&](uint64_t key) -> std::optional<uint64_t> {
     for (uint32_t level = 0; level < lookup.layout.get_levels().size(); ++level) {
       const KeyPosition position = lookup.layout.locate_key(key, level);
-      const VersionedPage* const cached = context.cache.find_page(table, position.page_row);
+      const VersionedPage* const cached = get_cache().find_page(table, position.page_row);
       if (cached == nullptr) break;
       if (const std::optional<uint32_t> entry = cached->page.find_entry(key))
         return lookup.layout.get_data_row(level, position.page_row, cached->page, *entry);
@@ -74,7 +75,7 @@ void KeyedLookupCall::start_slice(Lookup& lookup) {
   };
   for (uint32_t index = 0; index < size; ++index) {
     if (lookup.repeats.is_repeat(index)) {
-      ++context.client.statistics.requested_rows;
+      ++get_context().statistics.requested_rows;
     } else if (const std::optional<uint64_t> row = find_cached_row(lookup.get_key(index))) {
       lookup.data_reads.push_back({.index = index, .row = *row});
     } else {
@@ -85,12 +86,12 @@ void KeyedLookupCall::start_slice(Lookup& lookup) {
 
 void KeyedLookupCall::start_round() {
   std::vector<TableRows> reads;
-  const auto add_read = [&](const TableContext& table, std::span<const int64_t> ids, Output& output) {
-    const size_t byte_count = ids.size() * table.row_bytes;
+  const auto add_read = [&](const TableSpec& table, std::span<const int64_t> ids, Output& output) {
+    const size_t byte_count = ids.size() * get_stored_row_bytes(table);
     output.rows =
         std::make_unique_for_overwrite<std::byte[]>(byte_count);  // NOLINT(modernize-avoid-c-arrays)
     output.versions.resize(ids.size());
-    if (!ids.empty()) reads.push_back({&table.spec, ids, {output.rows.get(), byte_count}, output.versions});
+    if (!ids.empty()) reads.push_back({&table, ids, {output.rows.get(), byte_count}, output.versions});
   };
   for (Lookup& lookup : lookups_) {
     if (lookup.data_reads.empty() && lookup.page_reads.empty()) start_slice(lookup);
@@ -98,26 +99,28 @@ void KeyedLookupCall::start_round() {
     for (const auto* list : {&lookup.data_reads, &lookup.page_reads}) {
       for (const Read& read : *list) lookup.ids.push_back(static_cast<int64_t>(read.row));
     }
-    add_read(*lookup.request.table, lookup.ids, lookup.output);
-    if (lookup.request.state)
-      add_read(lookup.source, std::span(lookup.ids).first(lookup.data_reads.size()), lookup.state_output);
+    add_read(lookup.table, lookup.ids, lookup.output);
+    if (lookup.state)
+      add_read(*lookup.state, std::span(lookup.ids).first(lookup.data_reads.size()), lookup.state_output);
   }
   if (reads.empty()) return finish(result_);
   LookupOptions options = options_;
-  options.generations = &generations_;
-  if (options.timing.phases != nullptr) options.timing.phases = &round_phases_;
+  options.generations = &(round_->generations = {});
+  if (options.timing.phases != nullptr) options.timing.phases = &(round_->phases = {});
   options_.timing.queue_time = options_.timing.late_time = {};
-  start_subcall(
-      [&](StatusCallback on_result) {
-        return get_context().core.get_rows(reads, options, get_subcall_deadline(), std::move(on_result));
-      },
-      [this](Status status) { finish_round(std::move(status)); });
+  round_call_ =
+      reader_.get_rows(reads, options, get_subcall_deadline(),
+                       [&calls = get_context().calls, id = get_id(), round = round_](Status status) {
+                         if (Call* const call = calls.find_call(id))
+                           static_cast<KeyedLookupCall*>(call)->finish_round(std::move(status));
+                       });
 }
 
 void KeyedLookupCall::finish_round(Status status) {
-  for (const PhaseField& field : kPhaseFields)
-    phases_.*field.member += std::exchange(round_phases_.*field.member, {});
-  if (!status.ok() || is_finished()) return finish(std::move(status));
+  round_call_ = 0;
+  for (const PhaseField& field : kPhaseFields) phases_.*field.member += round_->phases.*field.member;
+  generations_.intersect_with(round_->generations);
+  if (!status.ok()) return finish(std::move(status));
   if (generations_.is_empty()) {
     BATCHSTORE_PROBE("keyed.lookup_spans_restore");
     return is_overdue() ? finish(describe_timeout()) : start();
@@ -125,7 +128,7 @@ void KeyedLookupCall::finish_round(Status status) {
   for (Lookup& lookup : lookups_) {
     const std::vector<Read> data_reads = std::exchange(lookup.data_reads, {});
     const std::vector<Read> page_reads = std::exchange(lookup.page_reads, {});
-    const size_t row_bytes = lookup.request.table->row_bytes;
+    const size_t row_bytes = get_stored_row_bytes(lookup.table);
     size_t output_index = 0;
     for (const Read& read : data_reads) handle_data_row(lookup, read, output_index++);
     for (const Read& read : page_reads) {
@@ -139,7 +142,7 @@ void KeyedLookupCall::finish_round(Status status) {
 
 void KeyedLookupCall::handle_page(Lookup& lookup, const Read& read, Bytes stored_row, Version version) {
   const KeyLayout& layout = lookup.layout;
-  const TableSpec& table = lookup.request.table->spec;
+  const TableSpec& table = lookup.table;
   const uint64_t key = lookup.get_key(read.index);
   IndexPage page = IndexPage::decode(stored_row.first(get_page_bytes(layout.get_page_capacity())));
   if (const std::optional<uint32_t> entry = page.find_entry(key)) {
@@ -155,13 +158,12 @@ void KeyedLookupCall::handle_page(Lookup& lookup, const Read& read, Bytes stored
   }
   // The range of several tables begins at the latest of their incarnations, which names none of the others.
   const bool is_own_incarnation = lookups_.size() == 1 || generations_.first == table.incarnation;
-  get_context().cache.store_page(
-      table.get_origin_id(), read.row,
-      {std::move(page), version, is_own_incarnation ? generations_.first : UINT64_MAX});
+  get_cache().store_page(table.get_origin_id(), read.row,
+                         {std::move(page), version, is_own_incarnation ? generations_.first : UINT64_MAX});
 }
 
 void KeyedLookupCall::handle_data_row(Lookup& lookup, const Read& read, size_t output_index) {
-  const size_t stored_bytes = lookup.request.table->row_bytes;
+  const size_t stored_bytes = get_stored_row_bytes(lookup.table);
   const Bytes stored_row(&lookup.output.rows[output_index * stored_bytes], stored_bytes);
   const Version version = lookup.output.versions[output_index];
   const KeyHeader header = read_key_header(stored_row);
@@ -170,8 +172,8 @@ void KeyedLookupCall::handle_data_row(Lookup& lookup, const Read& read, size_t o
     BATCHSTORE_PROBE("keyed.outdated_entry_read");
     return add_page_read(lookup, read.index, 0);
   }
-  const size_t row_bytes = get_row_bytes(lookup.source.spec.options);
-  if (!lookup.request.state) return deliver_row(lookup, read.index, stored_row.first(row_bytes), version);
+  const size_t row_bytes = get_row_bytes(lookup.get_source().options);
+  if (!lookup.state) return deliver_row(lookup, read.index, stored_row.first(row_bytes), version);
   const Version state_version = lookup.state_output.versions[output_index];
   if (state_version > version) return lookup.data_reads.push_back(read);  // It may be a later key's.
   if (state_version < header.creation_version) return deliver_row(lookup, read.index, {}, 0);
@@ -180,25 +182,24 @@ void KeyedLookupCall::handle_data_row(Lookup& lookup, const Read& read, size_t o
 }
 
 void KeyedLookupCall::deliver_missing_key(const Lookup& lookup, uint32_t index) {
-  const TableSpec& table = lookup.source.spec;
+  const TableSpec& table = lookup.get_source();
   if (table.options.unwritten_rows == UnwrittenRows::kError && result_.ok())
     result_ = make_missing_key_status(table, lookup.get_key(index));
   deliver_row(lookup, index, {}, 0);
 }
 
 void KeyedLookupCall::deliver_row(const Lookup& lookup, uint32_t index, Bytes content, Version version) {
-  const TableOptions& options = lookup.source.spec.options;
+  const TableOptions& options = lookup.get_source().options;
   const size_t row_bytes = get_row_bytes(options);
   do {
-    const MutableBytes output =
-        lookup.request.rows.subspan((lookup.slice_begin + index) * row_bytes, row_bytes);
+    const MutableBytes output = lookup.rows.subspan((lookup.slice_begin + index) * row_bytes, row_bytes);
     if (content.empty()) {
       fill_initial_content(options, lookup.get_key(index), output);
       content = output;
     } else {
       std::memcpy(output.data(), content.data(), row_bytes);
     }
-    if (!lookup.request.versions.empty()) lookup.request.versions[lookup.slice_begin + index] = version;
+    if (!lookup.versions.empty()) lookup.versions[lookup.slice_begin + index] = version;
     index = lookup.repeats.get_next(index);
   } while (index != RepeatIndex::kEnd);
 }

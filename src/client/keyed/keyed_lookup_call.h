@@ -9,16 +9,9 @@ namespace batchstore::client {
 
 class KeyedLookupCall final : public KeyedCall {
  public:
-  struct Request {
-    std::shared_ptr<const TableContext> table;
-    std::shared_ptr<const TableContext> state;  // If set, the call reads this optimizer state of `table`.
-    std::span<const int64_t> keys;
-    MutableBytes rows;
-    std::span<uint64_t> versions;
-  };
-
-  KeyedLookupCall(const KeyedContext& context, std::vector<Request> requests, const LookupOptions& options,
-                  Duration deadline, StatusCallback on_complete);
+  KeyedLookupCall(ClientContext& context, IndexCache& cache, StoredRowReader& reader,
+                  std::span<const TableRows> requests, const LookupOptions& options, Duration deadline,
+                  StatusCallback on_complete);
 
  private:
   struct Read {
@@ -36,10 +29,13 @@ class KeyedLookupCall final : public KeyedCall {
   };
 
   struct Lookup {
-    explicit Lookup(Request lookup_request);
+    explicit Lookup(const TableRows& table_rows);
 
-    Request request;
-    const TableContext& source;  // Of the caller's rows.
+    TableSpec table;
+    std::optional<TableSpec> state;  // If set, the call reads this optimizer state of `table`.
+    std::span<const int64_t> keys;
+    MutableBytes rows;
+    std::span<uint64_t> versions;
     KeyLayout layout;
     size_t slice_begin = 0;
     size_t slice_end = 0;
@@ -50,9 +46,15 @@ class KeyedLookupCall final : public KeyedCall {
     Output output;
     Output state_output;
 
-    uint64_t get_key(uint32_t index) const {
-      return static_cast<uint64_t>(request.keys[slice_begin + index]);
-    }
+    const TableSpec& get_source() const { return state ? *state : table; }
+    uint64_t get_key(uint32_t index) const { return static_cast<uint64_t>(keys[slice_begin + index]); }
+  };
+
+  // What a round uses, possibly on other threads, until its callback. That may be after the call's end.
+  struct Round {
+    std::vector<Lookup> lookups;
+    GenerationRange generations;
+    LookupPhases phases;
   };
 
   void start() override;
@@ -69,10 +71,12 @@ class KeyedLookupCall final : public KeyedCall {
   // An empty `content` stands for the initial one.
   static void deliver_row(const Lookup& lookup, uint32_t index, Bytes content, Version version);
 
+  StoredRowReader& reader_;
   LookupOptions options_;
-  std::vector<Lookup> lookups_;
-  GenerationRange generations_;  // Of all rounds.
-  LookupPhases round_phases_;
+  const std::shared_ptr<Round> round_ = std::make_shared<Round>();
+  std::vector<Lookup>& lookups_ = round_->lookups;
+  CallId round_call_ = 0;
+  GenerationRange generations_;  // These two cover all rounds that have ended.
   LookupPhases phases_;
   Status result_;  // An error that lets the other keys complete.
 };

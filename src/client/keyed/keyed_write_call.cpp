@@ -17,9 +17,11 @@ MutableBytes append_input(Buffer& inputs, const KeyedInput& prefix, size_t value
 
 }  // namespace
 
-KeyedWriteCall::KeyedWriteCall(const KeyedContext& context, std::shared_ptr<const TableContext> table,
-                               const KeyedWrite& write, Duration deadline, StatusCallback on_complete)
-    : KeyedCall(context, deadline, std::move(on_complete)),
+KeyedWriteCall::KeyedWriteCall(ClientContext& context, IndexCache& cache, ClientCore& core,
+                               std::shared_ptr<const TableContext> table, const KeyedWrite& write,
+                               Duration deadline, StatusCallback on_complete)
+    : KeyedCall(context, cache, deadline, std::move(on_complete)),
+      core_(core),
       table_(std::move(table)),
       layout_(table_->spec),
       write_(write),
@@ -42,17 +44,31 @@ Status KeyedWriteCall::get_abort_status(Status cause) const {
   return failure_.ok() ? cause : failure_;
 }
 
+void KeyedWriteCall::start_subcall(absl::FunctionRef<CallId(StatusCallback)> start,
+                                   StatusCallback on_result) {
+  const uint64_t number = next_subcall_number_++;
+  const CallId subcall = start([this, number, on_result = std::move(on_result)](Status status) mutable {
+    subcalls_.erase(number);
+    on_result(std::move(status));
+  });
+  subcalls_.emplace(number, subcall);
+}
+
+void KeyedWriteCall::stop() {
+  while (!subcalls_.empty()) core_.cancel_call(subcalls_.begin()->second);
+}
+
 void KeyedWriteCall::finish_step(std::span<const Item> items, Status status) {
   if (is_finished()) return;
   if (failure_.ok() || status.code == ErrorCode::kOutcomeUnknown) failure_ = std::move(status);
   advance_items(items);
-  while (!has_subcalls() && failure_.ok() && slice_end_ < write_.keys.size()) {
-    std::vector<Item> slice(std::min(write_.keys.size() - slice_end_, get_slice_size(*table_)));
+  while (subcalls_.empty() && failure_.ok() && slice_end_ < write_.keys.size()) {
+    std::vector<Item> slice(std::min(write_.keys.size() - slice_end_, get_slice_size(table_->spec)));
     for (Item& item : slice) item.index = slice_end_++;
     pages_.clear();
     advance_items(slice);
   }
-  if (!has_subcalls()) finish(failure_.ok() ? refusal_ : failure_);
+  if (subcalls_.empty()) finish(failure_.ok() ? refusal_ : failure_);
 }
 
 KeyedWriteCall::Location KeyedWriteCall::locate_key(uint64_t key) const {
@@ -62,7 +78,7 @@ KeyedWriteCall::Location KeyedWriteCall::locate_key(uint64_t key) const {
       location.page = known->second ? &*known->second : nullptr;
       location.is_fresh = location.page != nullptr;
     } else {
-      location.page = get_context().cache.find_page(table_->spec.get_origin_id(), location.position.page_row);
+      location.page = get_cache().find_page(table_->spec.get_origin_id(), location.position.page_row);
     }
     if (location.page != nullptr && location.page->incarnation != write_.incarnation) location.page = nullptr;
     if (location.page == nullptr) return location;
@@ -178,7 +194,7 @@ void KeyedWriteCall::add_data_write(const Item& item, const Location& location, 
 }
 
 void KeyedWriteCall::record_page(uint64_t page_row, VersionedPage page) {
-  get_context().cache.store_page(table_->spec.get_origin_id(), page_row, page);
+  get_cache().store_page(table_->spec.get_origin_id(), page_row, page);
   std::optional<VersionedPage>& known = pages_[page_row];
   if (!known || known->version < page.version) known = std::move(page);
 }
@@ -190,8 +206,8 @@ void KeyedWriteCall::start_page_reads(Step reads) {
   const TableRows lookup{&table_->spec, step->rows, step->buffer, step->versions};
   start_subcall(
       [&](StatusCallback on_result) {
-        return get_context().core.get_rows({&lookup, 1}, {.generations = &step->generations},
-                                           get_subcall_deadline(), std::move(on_result));
+        return core_.get_rows({&lookup, 1}, {.generations = &step->generations}, get_subcall_deadline(),
+                              std::move(on_result));
       },
       [this, step](Status status) { finish_page_reads(*step, std::move(status)); });
 }
@@ -221,9 +237,9 @@ void KeyedWriteCall::start_page_swaps(Step swaps) {
   step->versions.resize(step->rows.size());
   start_subcall(
       [&](StatusCallback on_result) {
-        return get_context().core.write_rows(table_->spec, WriteKind::kSwapPage, step->rows, step->buffer, 0,
-                                             step->versions, get_subcall_deadline(), std::move(on_result),
-                                             write_.incarnation);
+        return core_.write_rows(table_->spec, WriteKind::kSwapPage, step->rows, step->buffer, 0,
+                                step->versions, get_subcall_deadline(), std::move(on_result),
+                                write_.incarnation);
       },
       [this, step](Status status) {
         for (size_t index = 0; index < step->rows.size(); ++index) {
@@ -246,14 +262,13 @@ void KeyedWriteCall::start_data_writes(Step writes) {
   ++data_subcall_count_;
   start_subcall(
       [&](StatusCallback on_result) {
-        ClientCore& core = get_context().core;
         if (write_.kind == WriteKind::kUpdate) {
-          return core.update_rows(table_->spec, write_.update, step->rows, step->buffer, step->versions,
-                                  get_subcall_deadline(), std::move(on_result), write_.incarnation);
+          return core_.update_rows(table_->spec, write_.update, step->rows, step->buffer, step->versions,
+                                   get_subcall_deadline(), std::move(on_result), write_.incarnation);
         }
-        return core.write_rows(table_->spec, write_.kind, step->rows, step->buffer, write_.expected_version,
-                               step->versions, get_subcall_deadline(), std::move(on_result),
-                               write_.incarnation);
+        return core_.write_rows(table_->spec, write_.kind, step->rows, step->buffer, write_.expected_version,
+                                step->versions, get_subcall_deadline(), std::move(on_result),
+                                write_.incarnation);
       },
       [this, step](Status status) {
         --data_subcall_count_;

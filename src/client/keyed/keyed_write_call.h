@@ -2,7 +2,9 @@
 // write its data row, until it has a result. The keys that can take the same step share a subcall.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "client/keyed/keyed_call.h"
 
@@ -10,8 +12,9 @@ namespace batchstore::client {
 
 class KeyedWriteCall final : public KeyedCall {
  public:
-  KeyedWriteCall(const KeyedContext& context, std::shared_ptr<const TableContext> table,
-                 const KeyedWrite& write, Duration deadline, StatusCallback on_complete);
+  KeyedWriteCall(ClientContext& context, IndexCache& cache, ClientCore& core,
+                 std::shared_ptr<const TableContext> table, const KeyedWrite& write, Duration deadline,
+                 StatusCallback on_complete);
 
  private:
   struct Item {
@@ -43,6 +46,7 @@ class KeyedWriteCall final : public KeyedCall {
   };
 
   void start() override;
+  void stop() override;
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
 
@@ -56,6 +60,8 @@ class KeyedWriteCall final : public KeyedCall {
   IndexPage& add_page_swap(const Item& item, const Location& location);
   void add_data_write(const Item& item, const Location& location, int64_t time);
 
+  // `on_result` runs once, also if this call finishes first.
+  void start_subcall(absl::FunctionRef<CallId(StatusCallback)> start, StatusCallback on_result);
   void start_page_reads(Step reads);
   void finish_page_reads(Step& step, Status status);
   void start_page_swaps(Step swaps);
@@ -63,6 +69,7 @@ class KeyedWriteCall final : public KeyedCall {
   void record_page(uint64_t page_row, VersionedPage page);
   void finish_step(std::span<const Item> items, Status status);
 
+  ClientCore& core_;
   const std::shared_ptr<const TableContext> table_;
   const KeyLayout layout_;
   const KeyedWrite write_;
@@ -73,6 +80,8 @@ class KeyedWriteCall final : public KeyedCall {
   Step reads_;  // These three are empty outside advance_items.
   Step swaps_;
   Step writes_;
+  uint64_t next_subcall_number_ = 0;
+  absl::btree_map<uint64_t, CallId> subcalls_;
   size_t data_subcall_count_ = 0;
   Status failure_;  // Lets no further subcall start.
   Status refusal_;  // Of a key. The others continue.

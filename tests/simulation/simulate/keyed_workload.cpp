@@ -134,7 +134,7 @@ CallId KeyedWorkload::start_read(ClientNode& client, Kind kind, const std::vecto
   const auto attempt = [=, &client](std::span<const TableSpec> tables, StatusCallback on_result) {
     TableRows lookup{tables.data(), call->ids, call->values, call->versions};
     if (kind == Kind::kReadState) lookup.parent = std::exchange(lookup.table, &tables[1]);
-    return client.get_core().get_keys({&lookup, 1}, {}, deadline, std::move(on_result));
+    return client.get_core().get_keys(client.get_core(), {&lookup, 1}, {}, deadline, std::move(on_result));
   };
   return client.start_attempts(
       {table_, state_}, may_migrate_, deadline, attempt,
