@@ -5,7 +5,6 @@
 #include <future>
 #include <map>
 #include <numeric>
-#include <thread>
 
 #include "batchstore/client.h"
 #include "common/types.h"
@@ -315,6 +314,23 @@ TEST_P(KeyedTable, OneCallMixesKeyedAndOtherTablesInSeveralSlices) {
   expected.back() = 0;
   EXPECT_TRUE(values == expected);
   EXPECT_EQ(dense_values, value);
+}
+
+// A round of this size always runs on the lookup threads, whose cancellation is asynchronous.
+TEST_P(KeyedTable, AHugeLookupCanBeCancelledAndRepeated) {
+  const Keys keys = make_keys(50000);
+  const Table table = *import_table(keys);
+  std::vector<Values> outputs(3, Values(keys.size()));
+  std::vector<TableLookup> lookups;
+  for (Values& output : outputs) lookups.push_back({table, keys, std::as_writable_bytes(std::span(output))});
+  for (const int delay : {0, 20, 100}) {
+    const Operation operation = client_.get_many_async(lookups);
+    std::ignore = operation.wait_for(std::chrono::milliseconds(delay));
+    operation.cancel();
+    EXPECT_THAT(operation.wait().code, ::testing::AnyOf(ErrorCode::kOk, ErrorCode::kCancelled));
+  }
+  expect_ok(client_.get_many(lookups));
+  EXPECT_EQ(std::ranges::count(outputs, make_values(keys.size())), 3);
 }
 
 TEST_P(KeyedTable, RefusesWhatATableCannotDo) {
