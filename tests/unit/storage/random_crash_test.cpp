@@ -84,9 +84,25 @@ class CrashScenario : public StoreHarness {
         if (!tags.empty()) symbols[*stripe] = tags[*stripe % bucket_stripes];
       }
     }
-    const std::optional<StoreContent> content = model_.find_prefix(found, observer.record_ids);
-    if (content) model_ = StoreModel(*content, observer.record_ids);
-    return content.has_value();
+    const std::vector<StoreContent> prefixes = model_.find_prefixes(found, observer.record_ids);
+    if (prefixes.empty()) return false;
+    model_ = StoreModel(prefixes.front(), observer.record_ids);
+    return overwrite_ambiguous_symbols(prefixes);
+  }
+
+  // Damage can hide whether an unsynced import has survived, and an older copy of the file can reveal it
+  // later.
+  bool overwrite_ambiguous_symbols(std::span<const StoreContent> prefixes) {
+    for (const auto& [id, symbols] : prefixes.front()) {
+      for (const auto& symbol : symbols) {
+        const auto differs = [&, id = id](const StoreContent& other) {
+          return other.at(id).at(symbol.first) != symbol.second;
+        };
+        if (std::ranges::any_of(prefixes, differs)) write_and_model(kShapes[id - 1], symbol.first);
+      }
+    }
+    model_.synced_count = model_.get_change_count();
+    return model_.synced_count == 0 || sync_store();
   }
 
   void run_random_step() {

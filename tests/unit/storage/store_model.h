@@ -36,16 +36,17 @@ class StoreModel {
     apply_change(change, content_);
   }
 
-  // Returns the content of a prefix of the changes that explains what a recovered store holds, if there is
-  // one that includes all synced changes. In `found`, kCorruptTag stands for any symbol.
-  std::optional<StoreContent> find_prefix(const StoreContent& found,
+  // Returns the content of each prefix of the changes that explains what a recovered store holds and includes
+  // all synced changes. In `found`, kCorruptTag stands for any symbol, so the contents can differ in those.
+  std::vector<StoreContent> find_prefixes(const StoreContent& found,
                                           const std::vector<uint64_t>& found_record_ids) const {
+    std::vector<StoreContent> prefixes;
     StoreContent content = initial_content_;
     std::vector<uint64_t> record_ids = initial_record_ids_;
     for (size_t length = 0;; ++length) {
       if (length >= synced_count && record_ids == found_record_ids && is_match(content, found))
-        return content;
-      if (length == changes_.size()) return std::nullopt;
+        prefixes.push_back(content);
+      if (length == changes_.size()) return prefixes;
       const StoreChange& change = changes_[length];
       const bool is_lost_import =
           change.kind == StoreChange::Kind::kImport && length >= synced_import_count &&
