@@ -1,9 +1,10 @@
 """Measures the limits of the client beside Valkey's, on loopback. Needs 32 idle cores and valkey-server.
 
-`rate` is one client process with two lookups of 4,096 uniform ids in flight: from C++ without and with the
-default cache, and from Python if the package is installed. `cost` is the CPU time per row of many clients and
-all nodes, encrypted and with a read budget. Each line has thousand rows/s, the CPU microseconds per row of
-clients + nodes, and the ratios to Valkey of the rows per second and per CPU-second.
+`rate` is one client process with two lookups of 4,096 uniform ids in flight, from C++ and, if the package is
+installed, from Python. The servers have all rows in memory. `cache` is that load on a table of 1 GiB, with
+caches of 8 and 256 MiB. `cost` has many clients, encryption and a read budget.
+Each line has thousand rows/s, the CPU microseconds per row of clients + nodes, and the ratios of the rows per
+second and per CPU-second: to Valkey, or in `cache` to no cache.
 The C++ clients check every row. Python checks its last two lookups.
 """
 
@@ -13,8 +14,9 @@ import contextlib
 import importlib.util
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -28,10 +30,11 @@ from reporting.processes import (
 )
 from reporting.systems import measure_valkey, run_valkey_nodes
 
-TABLE_BYTES = 1 << 30  # Four times the default cache.
-MAX_ROW_COUNT = 1_000_000
+RATE_ROW_COUNT = 100_000
+SYMBOL_CACHE_BYTES = 128 << 20
 LARGE_BATCH = 4096
 WARMUP_SECONDS = 0.7
+CACHE_WARMUP_SECONDS = 1.5
 
 
 @dataclass(frozen=True)
@@ -50,9 +53,11 @@ class Systems:
         best: Result = max(result["modes"].values(), key=lambda mode: mode["rows_per_cpu_second"])
         return best | {"best_rate": result["rows_per_second"]}
 
-    def measure_bench(self, executable: Path, load: Sequence[object]) -> Result:
+    def measure_bench(
+        self, executable: Path, load: Sequence[object], warmup_seconds: float = WARMUP_SECONDS
+    ) -> Result:
         command = [executable, "bench", "--cluster", self.cluster_file, "--json", *load]
-        command += ["--warmup", WARMUP_SECONDS, "--seconds", self.options.seconds]
+        command += ["--warmup", warmup_seconds, "--seconds", self.options.seconds]
         result = run_with_cpu_usage(command, self.process_ids)
         if errors := {
             key: result[key] for key in ("wrong_rows", "stale_rows", "failed_batches") if result[key]
@@ -60,11 +65,16 @@ class Systems:
             raise BenchmarkError(f"bench reported {errors}")
         return result
 
-    def measure_python(self) -> Result:
+    def measure_python(self, row_bytes: int) -> Result:
         import batchstore
 
         with batchstore.connect(self.cluster_file, cache_bytes=0) as client:
-            table = client.open_table(client.list_tables()[0].name)
+            (name,) = (
+                info.name
+                for info in client.list_tables()
+                if info.dim * np.dtype(info.dtype).itemsize == row_bytes
+            )
+            table = client.open_table(name)
             batches = np.random.default_rng().integers(table.row_count, size=(1024, LARGE_BATCH))
             futures = collections.deque(table.prefetch(ids) for ids in batches[-2:])
             count = 0
@@ -89,28 +99,34 @@ class Systems:
 
 @contextlib.contextmanager
 def start_systems(
-    options: argparse.Namespace, server_count: int, read_budget: int, is_encrypted: bool
+    options: argparse.Namespace,
+    server_count: int,
+    read_budget: int,
+    is_encrypted: bool,
+    has_valkey: bool = True,
 ) -> Iterator[Systems]:
     executable = str(options.build_directory / "batchstore")
     layout = ["--servers", server_count, "--read-budget", read_budget, *["--encrypt"] * is_encrypted]
+    layout += [f"--set=limits.symbol_cache_bytes={SYMBOL_CACHE_BYTES}"]
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as directory,
         tempfile.TemporaryDirectory(dir=options.dir) as valkey_directory,
         run_cluster(executable, directory, layout),
-        run_valkey_nodes(server_count, Path(valkey_directory), is_encrypted) as valkey_nodes,
+        run_valkey_nodes(server_count * has_valkey, Path(valkey_directory), is_encrypted) as valkey_nodes,
     ):
         nodes = run_json_command([executable, "cluster", "status", "--dir", directory, "--json"])["nodes"]
         process_ids = [node["pid"] for node in nodes if node["pid"]]
         yield Systems(options, Path(directory) / "cluster.toml", process_ids, valkey_nodes, is_encrypted)
 
 
-def print_result(name: str, result: Result, valkey: Result) -> None:
+def print_result(name: str, result: Result, reference: Result) -> None:
     def get_costs(result: Result) -> tuple[float, float]:
         row_count = result["rows_per_second"] * result["seconds"]
         return 1e6 * result["client_cpu_seconds"] / row_count, 1e6 * result["server_cpu_seconds"] / row_count
 
-    rate, costs = result.get("best_rate", result["rows_per_second"]), get_costs(result)
-    ratios = f"x{rate / valkey['best_rate']:.2f} x{sum(get_costs(valkey)) / sum(costs):.2f}"
+    rate, reference_rate = (each.get("best_rate", each["rows_per_second"]) for each in (result, reference))
+    costs = get_costs(result)
+    ratios = f"x{rate / reference_rate:.2f} x{sum(get_costs(reference)) / sum(costs):.2f}"
     print(f"{name} {rate / 1000:.0f}k {costs[0]:.2f}+{costs[1]:.2f} {ratios}", flush=True)
 
 
@@ -118,21 +134,48 @@ def list_clients(options: argparse.Namespace) -> dict[str, Path]:
     return {"C++": options.build_directory / "batchstore"} | ({"old": options.old} if options.old else {})
 
 
+def make_single_load(row_count: int, row_bytes: int) -> list[object]:
+    return [
+        "--rows",
+        row_count,
+        "--row-bytes",
+        row_bytes,
+        "--batch",
+        LARGE_BATCH,
+        "--in-flight",
+        2,
+        "--workers",
+        1,
+    ]
+
+
 def measure_rates(options: argparse.Namespace, is_encrypted: bool) -> None:
-    for row_bytes in options.row_bytes:
-        with start_systems(options, options.rate_servers, 0, is_encrypted) as systems:
-            table = ["--rows", min(options.table_bytes // row_bytes, MAX_ROW_COUNT), "--row-bytes", row_bytes]
-            load = [*table, "--workers", 1, "--batch", LARGE_BATCH, "--in-flight", 2]
+    with start_systems(options, options.rate_servers, 0, is_encrypted) as systems:
+        for row_bytes in options.row_bytes:
+            load = make_single_load(RATE_ROW_COUNT, row_bytes)
             name = f"{row_bytes}B{' encrypted' * is_encrypted}"
             valkey = systems.measure_valkey(load)
             print_result(f"{name} Valkey", valkey, valkey)
             for client, executable in list_clients(options).items():
                 result = systems.measure_bench(executable, [*load, "--cache-bytes", 0])
                 print_result(f"{name} {client}", result, valkey)
-                if not is_encrypted:
-                    print_result(f"{name} {client}+cache", systems.measure_bench(executable, load), valkey)
             if importlib.util.find_spec("batchstore"):
-                print_result(f"{name} Python", systems.measure_python(), valkey)
+                print_result(f"{name} Python", systems.measure_python(row_bytes), valkey)
+
+
+def measure_caches(options: argparse.Namespace) -> None:
+    for row_bytes in options.row_bytes:
+        with start_systems(options, options.rate_servers, 0, is_encrypted=False, has_valkey=False) as systems:
+            load = make_single_load(options.table_bytes // row_bytes, row_bytes)
+            for client, executable in list_clients(options).items():
+                uncached = systems.measure_bench(
+                    executable, [*load, "--cache-bytes", 0], CACHE_WARMUP_SECONDS
+                )
+                for mebibytes in (8, 256):
+                    result = systems.measure_bench(
+                        executable, [*load, "--cache-bytes", mebibytes << 20], CACHE_WARMUP_SECONDS
+                    )
+                    print_result(f"{row_bytes}B {client} cache {mebibytes}", result, uncached)
 
 
 def measure_costs(options: argparse.Namespace) -> None:
@@ -146,22 +189,30 @@ def measure_costs(options: argparse.Namespace) -> None:
                 print_result(f"{batch_size} ids {client}", result, valkey)
 
 
+SUITES: dict[str, Callable[[argparse.Namespace], None]] = {
+    "rate": partial(measure_rates, is_encrypted=False),
+    "encrypted-rate": partial(measure_rates, is_encrypted=True),
+    "cache": measure_caches,
+    "cost": measure_costs,
+}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path, help="has batchstore and valkey_peer")
-    parser.add_argument("--suites", nargs="+", choices=["rate", "encrypted-rate", "cost"])
+    parser.add_argument("--suites", nargs="+", choices=SUITES, default=SUITES)
     parser.add_argument("--old", type=Path, help="another batchstore executable, whose client also runs")
     parser.add_argument("--seconds", type=float, default=1.5)
-    parser.add_argument("--row-bytes", type=int, nargs="+", default=[512, 4096], help="of `rate`")
-    parser.add_argument("--table-bytes", type=int, default=TABLE_BYTES, help="of `rate`")
+    parser.add_argument("--row-bytes", type=int, nargs="+", default=[512, 4096], help="of `rate` and `cache`")
+    parser.add_argument("--table-bytes", type=int, default=1 << 30, help="of `cache`")
     parser.add_argument("--rate-servers", type=int, default=15)
     parser.add_argument("--cost-servers", type=int, default=49)
     parser.add_argument("--read-budget", type=int, default=100_000, help="of `cost`")
     parser.add_argument("--workers", type=int, nargs=2, default=[100, 32], help="of `cost`, for both batches")
     parser.add_argument("--dir", default="/dev/shm", help="parent of the temporary data directories")
     options = parser.parse_args()
-    for suite in options.suites or ["rate", "encrypted-rate", "cost"]:
-        measure_costs(options) if suite == "cost" else measure_rates(options, suite == "encrypted-rate")
+    for suite in options.suites:
+        SUITES[suite](options)
 
 
 if __name__ == "__main__":
