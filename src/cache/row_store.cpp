@@ -9,7 +9,8 @@ namespace batchstore::cache {
 namespace {
 
 constexpr size_t kIndexDivisor = 16;
-constexpr size_t kMinEntryBytes = 256;  // Leaves at least half of the index for ghosts.
+constexpr size_t kMinEntryBytes = 256;         // Leaves at least half of the index for ghosts.
+constexpr size_t kPrefetchedEntryBytes = 576;  // The hardware prefetcher continues from there.
 constexpr size_t kSmallRingDivisor = 10;
 constexpr uint64_t kMaxFrequency = 3;
 // An allocation skips at most kMaxSkippedEntries rows that are in use. Its other attempts are for lost races.
@@ -18,9 +19,8 @@ constexpr int kMaxAllocationAttempts = 2 * kMaxSkippedEntries;
 constexpr uint64_t kLineMask = (uint64_t{1} << 39U) - 1;
 constexpr uint64_t kFingerprintMask = (uint64_t{1} << 22U) - 1;
 
-// A ghost is the record of a row that was evicted from the small ring.
 struct IndexWord {
-  uint64_t line : 39 = 0;  // In cache lines: the entry's offset, or the small ring's hand at the eviction.
+  uint64_t line : 39 = 0;  // In cache lines: the entry's offset, or the ghost clock at a ghost's creation.
   uint64_t frequency : 2 = 0;
   uint64_t is_ghost : 1 = 0;
   uint64_t fingerprint : 22 = 0;  // 0 in an empty slot.
@@ -28,6 +28,16 @@ struct IndexWord {
 
 IndexWord decode_word(uint64_t word) { return std::bit_cast<IndexWord>(word); }
 uint64_t get_index_fingerprint(uint64_t hash) { return (hash & kFingerprintMask) | 1U; }
+
+IndexWord make_ghost(uint64_t fingerprint, uint64_t clock) {
+  return {.line = (clock / kCacheLineBytes) & kLineMask, .is_ghost = 1, .fingerprint = fingerprint};
+}
+
+// Another process may have made the ghost after `clock` was read.
+uint64_t get_ghost_age_bytes(uint64_t word, uint64_t clock) {
+  const uint64_t line_count = (clock / kCacheLineBytes - decode_word(word).line) & kLineMask;
+  return line_count > kLineMask / 2 ? 0 : line_count * kCacheLineBytes;
+}
 
 // Does nothing if another process has changed the slot.
 void replace_word(SharedWord& slot, uint64_t expected, IndexWord desired) {
@@ -41,7 +51,7 @@ uint64_t RowStore::Header::compute_checksum() const {
   return hash_bytes({reinterpret_cast<const std::byte*>(this), sizeof(Header) - sizeof checksum});
 }
 
-size_t RowStore::Header::get_entry_bytes() const {
+size_t RowStore::get_entry_bytes(size_t content_bytes) {
   return std::max(kMinEntryBytes,
                   sizeof(Header) + (content_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes);
 }
@@ -53,11 +63,44 @@ RowStore::RowStore(MutableBytes memory) {
   entries_ = memory.first(line_count * kCacheLineBytes);
   small_ring_ = {hands[0].data(), 0, line_count / kSmallRingDivisor * kCacheLineBytes};
   main_ring_ = {hands[1].data(), small_ring_.bytes, entries_.size() - small_ring_.bytes};
+  skipped_bytes_ = &hands[0][1];
+  credit_ = &hands[0][2];
 }
 
-uint64_t RowStore::get_ghost_age_bytes(uint64_t word) const {
-  return ((small_ring_.hand->load() / kCacheLineBytes - decode_word(word).line) & kLineMask) *
-         kCacheLineBytes;
+bool RowStore::has_unused_memory(size_t content_bytes) const {
+  return main_ring_.hand->load() + get_entry_bytes(content_bytes) <= main_ring_.bytes;
+}
+
+void RowStore::prefetch_entry(uint64_t hash) const {
+  for (const SharedWord& slot : get_bucket(hash)) {
+    const IndexWord fields = decode_word(slot.load());
+    if (fields.fingerprint != get_index_fingerprint(hash) || fields.is_ghost) continue;
+    const Bytes entry = entries_.subspan(std::min(fields.line * kCacheLineBytes, entries_.size()));
+    return prefetch_bytes(entry.first(std::min(entry.size(), kPrefetchedEntryBytes)));
+  }
+}
+
+RowStore::Presence RowStore::probe_row(uint64_t hash, uint64_t clock) {
+  Bucket& bucket = get_bucket(hash);
+  const auto ghost = std::bit_cast<uint64_t>(make_ghost(get_index_fingerprint(hash), clock));
+  for (SharedWord& slot : bucket) {
+    const uint64_t word = slot.load();
+    if (decode_word(word).fingerprint != get_index_fingerprint(hash)) continue;
+    if (!decode_word(word).is_ghost) return Presence::kIndexed;
+    const uint64_t age_bytes = get_ghost_age_bytes(word, clock);
+    if (age_bytes < small_ring_.bytes) return Presence::kYoungGhost;
+    slot.store(ghost, std::memory_order_relaxed);
+    return age_bytes < main_ring_.bytes ? Presence::kOldGhost : Presence::kAbsent;
+  }
+  // An empty slot or the oldest ghost, without branches. A lost race costs only an entry.
+  uint64_t best_score = 0;
+  for (size_t index = 0; index < bucket.size(); ++index) {
+    const uint64_t word = bucket[index].load();
+    const uint64_t age = decode_word(word).is_ghost * (get_ghost_age_bytes(word, clock) + 1);
+    best_score = std::max(best_score, (age | uint64_t{word == 0} << 56U) * bucket.size() + index);
+  }
+  if (best_score >= bucket.size()) bucket[best_score % bucket.size()].store(ghost, std::memory_order_relaxed);
+  return Presence::kAbsent;
 }
 
 // Prefers an empty slot, then the oldest ghost, then the least used row.
@@ -65,13 +108,14 @@ SharedWord& RowStore::select_slot(uint64_t hash) const {
   Bucket& bucket = get_bucket(hash);
   SharedWord* best_slot = nullptr;
   uint64_t best_score = 0;
+  const uint64_t clock = get_ghost_clock();
   for (size_t index = 0; index < bucket.size(); ++index) {
     SharedWord& slot = bucket[((hash >> 1U) + index) % bucket.size()];  // Ties go to a random slot.
     const uint64_t word = slot.load();
     const IndexWord fields = decode_word(word);
     if (fields.fingerprint == get_index_fingerprint(hash)) return slot;
     uint64_t score = word == 0 ? UINT64_MAX : kMaxFrequency - fields.frequency;
-    if (fields.is_ghost) score = kMaxFrequency + 1 + get_ghost_age_bytes(word);
+    if (fields.is_ghost) score = kMaxFrequency + 1 + get_ghost_age_bytes(word, clock);
     if (best_slot != nullptr && score <= best_score) continue;
     best_score = score;
     best_slot = &slot;
@@ -120,8 +164,9 @@ std::optional<RowStore::Hit> RowStore::read_row(const RowKey& key, StampRange st
   if (!stamps.contains(header.stamp) || header.content_bytes != output.size()) return std::nullopt;
   std::memcpy(output.data(), &entries_[header.offset + sizeof header], output.size());
   if (hash_bytes(output) != header.content_hash) return std::nullopt;
-  if (header.offset < main_ring_.offset) append_entry(main_ring_, header, output);
-  return Hit{header.version, header.stamp};
+  const bool is_new = header.offset < main_ring_.offset;
+  if (is_new) append_entry(main_ring_, header, output);
+  return Hit{header.version, header.stamp, is_new};
 }
 
 void RowStore::store_row(const RowKey& key, Stamp stamp, Version version, Bytes content) {
@@ -136,10 +181,9 @@ void RowStore::store_row(const RowKey& key, Stamp stamp, Version version, Bytes 
   const uint64_t word = select_slot(hash).load();
   const bool was_stored_recently =
       decode_word(word).fingerprint == get_index_fingerprint(hash) &&
-      (!decode_word(word).is_ghost || get_ghost_age_bytes(word) < main_ring_.bytes);
-  const bool has_unused_memory = main_ring_.hand->load() + header.get_entry_bytes() <= main_ring_.bytes;
-  const bool is_main =
-      was_stored_recently || has_unused_memory || header.get_entry_bytes() > small_ring_.bytes;
+      (!decode_word(word).is_ghost || get_ghost_age_bytes(word, get_ghost_clock()) < main_ring_.bytes);
+  const bool is_main = was_stored_recently || has_unused_memory(content.size()) ||
+                       header.get_entry_bytes() > small_ring_.bytes;
   append_entry(is_main ? main_ring_ : small_ring_, header, content);
 }
 
@@ -186,9 +230,7 @@ std::optional<size_t> RowStore::allocate_entry(const Ring& ring, size_t entry_by
         ring.hand->compare_exchange_strong(hand, hand + (skipped_bytes != 0 ? skipped_bytes : entry_bytes));
     if (!has_advanced || skipped_bytes != 0) continue;
     for (const IndexedEntry& victim : victims) {
-      const IndexWord ghost{.line = (hand / kCacheLineBytes) & kLineMask,
-                            .is_ghost = 1,
-                            .fingerprint = decode_word(victim.word).fingerprint};
+      const IndexWord ghost = make_ghost(decode_word(victim.word).fingerprint, hand + skipped_bytes_->load());
       replace_word(*victim.slot, victim.word, is_main ? IndexWord{} : ghost);
     }
     return start;

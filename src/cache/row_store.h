@@ -17,14 +17,35 @@ class RowStore {
   struct Hit {
     Version version{};
     Stamp stamp = 0;
+    bool is_new = false;  // It was the first hit in the small ring.
   };
+
+  // A ghost records that a row was evicted from the small ring, or requested and not stored. It is young
+  // while the small ring would have kept the row, and counts until the main ring would have evicted it.
+  enum class Presence : uint8_t { kAbsent, kOldGhost, kYoungGhost, kIndexed };
 
   // `memory` is aligned to a cache line, has at least 1 KiB, and was zero before its first use.
   explicit RowStore(MutableBytes memory);
 
-  [[gnu::always_inline]] void prefetch_row(const RowKey& key) const {
-    __builtin_prefetch(&get_bucket(hash_row_key(key)));
+  static size_t get_entry_bytes(size_t content_bytes);
+  bool has_unused_memory(size_t content_bytes) const;
+
+  // A `hash` is hash_row_key of the row.
+  [[gnu::always_inline]] void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(&get_bucket(hash)); }
+  // Reads the bucket, and starts to load the beginning of the row's entry.
+  void prefetch_entry(uint64_t hash) const;
+  // Reads only the index, so the result is a hint. Leaves a new ghost unless the row is indexed or has a
+  // young one. `clock` is a recent result of get_ghost_clock.
+  Presence probe_row(uint64_t hash, uint64_t clock);
+  // Returns the bytes of all entries that have entered the small ring, or were passed to advance_ghost_clock.
+  uint64_t get_ghost_clock() const { return small_ring_.hand->load() + skipped_bytes_->load(); }
+  void advance_ghost_clock(size_t skipped_bytes) { *skipped_bytes_ += skipped_bytes; }
+  // A value for the admission policy of all users of the cache. It is initially 0.
+  int64_t get_credit() const { return static_cast<int64_t>(credit_->load()); }
+  void set_credit(int64_t credit) {
+    credit_->store(static_cast<uint64_t>(credit), std::memory_order_relaxed);
   }
+
   // Counts a use of the row. If its stamp is in `stamps`, copies it to `output`. Otherwise `output` is
   // unspecified.
   std::optional<Hit> read_row(const RowKey& key, StampRange stamps, MutableBytes output);
@@ -35,7 +56,7 @@ class RowStore {
   // The content follows it, padded to a cache line.
   struct Header {
     uint64_t compute_checksum() const;
-    size_t get_entry_bytes() const;
+    size_t get_entry_bytes() const { return RowStore::get_entry_bytes(content_bytes); }
 
     RowKey key;
     Stamp stamp = 0;
@@ -60,7 +81,6 @@ class RowStore {
   Bucket& get_bucket(uint64_t hash) const { return buckets_[scale_hash(hash, buckets_.size())]; }
   // Returns the slot with the fingerprint of `hash`, or else the one that is best replaced.
   SharedWord& select_slot(uint64_t hash) const;
-  uint64_t get_ghost_age_bytes(uint64_t word) const;
   std::optional<Header> load_header(size_t offset) const;
   std::optional<IndexedEntry> find_entry(const RowKey& key) const;
   std::optional<IndexedEntry> find_entry_at(size_t offset) const;
@@ -73,6 +93,8 @@ class RowStore {
   MutableBytes entries_;
   Ring small_ring_;
   Ring main_ring_;
+  SharedWord* skipped_bytes_ = nullptr;
+  SharedWord* credit_ = nullptr;
 };
 
 }  // namespace batchstore::cache

@@ -37,7 +37,9 @@ GroupCache::GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_
       cache_(context.cache.get()),
       group_(group),
       on_wait_end_(std::move(on_wait_end)),
-      poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
+      poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {
+  if (cache_ != nullptr) admission_.emplace(cache_->rows);
+}
 
 void GroupCache::remove_part(const ReadPart& part) {
   if (auto entry = waiters_.extract(part.options->call))
@@ -59,12 +61,24 @@ Duration GroupCache::get_claim_duration(const ReadBatch& batch) {
   return std::max(kMinClaimDuration, 2 * batch.get_flow().get_hedge_delay());
 }
 
-std::optional<cache::Stamp> GroupCache::read_row(const ReadPart& part, CachedTarget& cached) {
+std::optional<cache::RowStore::Hit> GroupCache::read_row(const ReadPart& part, CachedTarget& cached) {
   const std::optional<cache::RowStore::Hit> hit = cache_->rows.read_row(
       part.get_row_key(*cached.target), cached.stamps, part.get_row_output(*cached.target));
-  if (!hit) return std::nullopt;
-  cached.version = hit->version;
-  return hit->stamp;
+  if (hit) cached.version = hit->version;
+  return hit;
+}
+
+// Call for each `index` in order. An entry can be requested only once its bucket has arrived.
+void GroupCache::prefetch_rows(const ReadPart& part, const cache::ChangeView& view,
+                               std::span<ReadAttempt* const> attempts, size_t index) const {
+  const size_t last_index = index + 2 * kPrefetchDistance;
+  for (size_t next = index == 0 ? 0 : last_index; next <= last_index && next < attempts.size(); ++next) {
+    const RowKey key = part.get_row_key(*attempts[next]->target);
+    cache_->changes.prefetch_row(view, key);
+    cache_->rows.prefetch_bucket(hash_row_key(key));
+  }
+  if (index + kPrefetchDistance < attempts.size())
+    cache_->rows.prefetch_entry(hash_row_key(part.get_row_key(*attempts[index + kPrefetchDistance]->target)));
 }
 
 void GroupCache::deliver_row(ReadPart& part, const CachedTarget& cached) {
@@ -88,15 +102,11 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
   const Duration expiry_time = now + get_claim_duration(batch);
   const cache::Stamp first_stamp = cache::get_first_stamp(cache::get_generation(view.head));
   const cache::Stamp min_awaited_stamp = get_stamps_since(view.head, kMaxAwaitedAge).first;
-  const std::span<ReadAttempt> attempts = batch.get_attempts();
-  for (size_t index = 0, prefetched_count = 0; index < attempts.size(); ++index) {
-    for (; prefetched_count < std::min(index + kPrefetchDistance, attempts.size()); ++prefetched_count) {
-      const RowKey key = part.get_row_key(*attempts[prefetched_count].target);
-      cache_->changes.prefetch_row(view, key);
-      cache_->rows.prefetch_row(key);
-    }
-    if (!attempts[index].is_open) continue;
-    ReadTarget& target = *attempts[index].target;
+  const std::span<ReadAttempt* const> attempts = admission_->select_attempts(batch);
+  size_t reuse_count = 0;
+  for (size_t index = 0; index < attempts.size(); ++index) {
+    prefetch_rows(part, view, attempts, index);
+    ReadTarget& target = *attempts[index]->target;
     const RowKey key = part.get_row_key(target);
     const cache::StampRange unchanged = cache_->changes.get_unchanged_stamps(view, key);
     const cache::Stamp min_current_stamp = std::max(unchanged.first, view.gap_end);
@@ -105,18 +115,20 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
     // The leader knows whether an older entry has changed. It would expect a second request to await the
     // first.
     if (!target.is_changed) cached.stamps.first = std::min(min_current_stamp, first_stamp);
-    const std::optional<cache::Stamp> entry_stamp = read_row(part, cached);
-    if (!entry_stamp) {
+    const std::optional<cache::RowStore::Hit> hit = read_row(part, cached);
+    if (!hit) {
       cached.stamps.first = std::min(min_current_stamp, std::max(unchanged.first, min_awaited_stamp));
       if (cache_->claims.try_claim(cached.claim, now, expiry_time)) target.claim = cached.claim;
       if (target.claim != 0 || target.has_waited) continue;
     }
-    batch.close_attempt(attempts[index]);
+    reuse_count += !hit || hit->is_new ? 1 : 0;
+    batch.close_attempt(*attempts[index]);
     batch.get_cached_targets().push_back(cached);
     if (request.change_log_id == 0) continue;
-    const cache::Stamp stamp = entry_stamp.value_or(cached.stamps.first);
+    const cache::Stamp stamp = hit ? hit->stamp : cached.stamps.first;
     list_cached_item(view, target.item, stamp >= min_current_stamp ? view.head : stamp, request);
   }
+  admission_->record_outcome(batch.get_open_count(), reuse_count);
   return view;
 }
 
@@ -174,7 +186,7 @@ void GroupCache::renew_claims(ReadBatch& batch) {
 }
 
 void GroupCache::store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content) {
-  if (batch.plan.row_stamp != 0 && batch.get_options().uses_cache) {
+  if (batch.plan.row_stamp != 0 && batch.get_options().uses_cache && !attempt.target->skips_cache) {
     cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan.row_stamp,
                            attempt.trailer.version, content);
   }

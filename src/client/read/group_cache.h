@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/client_context.h"
-#include "client/read/read_batch.h"
+#include "client/read/cache_admission.h"
 
 namespace batchstore::client {
 
@@ -48,15 +48,17 @@ class GroupCache {
   // Returns for how long a read is awaited after its plan request, and again after its round.
   static Duration get_claim_duration(const ReadBatch& batch);
   static Duration get_poll_interval(const ReadPart& part);
-  // Copies the row to the caller's buffer, sets cached.version and returns the entry's stamp, or returns
-  // nothing.
-  std::optional<cache::Stamp> read_row(const ReadPart& part, CachedTarget& cached);
+  // Copies the row to the caller's buffer and sets cached.version, or returns nothing.
+  std::optional<cache::RowStore::Hit> read_row(const ReadPart& part, CachedTarget& cached);
+  void prefetch_rows(const ReadPart& part, const cache::ChangeView& view,
+                     std::span<ReadAttempt* const> attempts, size_t index) const;
   void deliver_row(ReadPart& part, const CachedTarget& cached);
   void add_waiter(ReadPart& part, const CachedTarget& waiter);
   void poll_waiters();
 
   ClientContext& context_;
   cache::HostCache* cache_;  // Null without a cache.
+  std::optional<CacheAdmission> admission_;
   GroupId group_;
   WaitEndHandler on_wait_end_;
   absl::btree_map<CallId, PartWaiters> waiters_;

@@ -23,6 +23,7 @@ struct ReadTarget {
   uint32_t index = 0;         // Into its table's ids or stripes.
   bool has_waited = false;    // For another lookup's read. It does not join a second one.
   bool is_changed = false;    // The leader has found its cached row outdated.
+  bool skips_cache = false;   // See CacheAdmission.
   cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
 };
 
