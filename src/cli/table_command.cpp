@@ -6,9 +6,9 @@
 
 #include "cli/client_support.h"
 #include "cli/transfer_progress.h"
+#include "client/api/batch_sizer.h"
 #include "config/cluster_config.h"
 #include "protocol/row_values.h"
-#include "tensor_file/batch_sizer.h"
 
 namespace batchstore {
 namespace {

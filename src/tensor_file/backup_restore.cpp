@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "client/api/batch_sizer.h"
 #include "client/api/catalog_access.h"
 #include "client/api/deadline_scope.h"
 #include "client/api/replacement_lease.h"
@@ -11,7 +12,6 @@
 #include "protocol/import_part_messages.h"
 #include "protocol/row_values.h"
 #include "tensor_file/backup_reader.h"
-#include "tensor_file/batch_sizer.h"
 
 namespace batchstore {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "client/api/batch_sizer.h"
 #include "tensor_file/backup_writer.h"
-#include "tensor_file/batch_sizer.h"
 
 namespace batchstore {
 namespace {

@@ -2,10 +2,10 @@
 #include <deque>
 #include <numeric>
 
+#include "client/api/batch_sizer.h"
 #include "protocol/import_part_messages.h"
 #include "tensor_file/backup_ids.h"
 #include "tensor_file/backup_writer.h"
-#include "tensor_file/batch_sizer.h"
 #include "tensor_file/export_source.h"
 #include "tensor_file/keyed_backup_export.h"
 #include "tensor_file/npy_format.h"

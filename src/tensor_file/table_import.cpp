@@ -1,8 +1,8 @@
 #include <algorithm>
 
+#include "client/api/batch_sizer.h"
 #include "tensor_file/backup_reader.h"
 #include "tensor_file/backup_restore.h"
-#include "tensor_file/batch_sizer.h"
 #include "tensor_file/shard_set.h"
 #include "tensor_file/table_transfer.h"
 

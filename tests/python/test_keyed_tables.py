@@ -236,3 +236,13 @@ def test_a_dense_table_refuses_the_calls_on_keys(create_table):
             call()
     with pytest.raises(batchstore.InvalidArgumentError, match="does not fit in int64"):
         table.get(KEYS)
+
+
+def test_a_scan_outlasts_the_timeout_at_a_low_read_budget(tmp_path):
+    np.save(tmp_path / "rows.npy", make_matrix(10_000, 4))
+    np.save(tmp_path / "keys.npy", generate_keys(10_000))
+    with batchstore.LocalCluster(3, read_budget=500, arguments=TOLERANT_TIMING) as cluster:
+        with cluster.connect() as client:
+            client.import_table("ads", tmp_path / "rows.npy", keys=tmp_path / "keys.npy", progress=False)
+        with cluster.connect(timeout=5) as client:
+            assert client.open_table("ads").count_rows() == 10_000

@@ -4,14 +4,12 @@
 #include <bit>
 #include <numeric>
 
+#include "client/api/batch_sizer.h"
 #include "client/api/catalog_access.h"
 #include "client/api/row_calls.h"
 
 namespace batchstore {
 namespace {
-
-// The deletions of a batch share one timeout, and cost much more than its reads.
-constexpr size_t kExpiryBatchBytes = size_t{2} << 20U;
 
 using RowStarter = absl::FunctionRef<CallId(ClientCore&, const TableSpec&, Duration, StatusCallback)>;
 
@@ -31,17 +29,36 @@ Status run_row_call(const Table::State& table, RowStarter start_call) {
   }
 }
 
+// Calls `run_call` for consecutive ranges of `count` rows, until it fails.
+Status run_sized_calls(BatchSizer& sizer, size_t count,
+                       absl::FunctionRef<Status(size_t offset, size_t size)> run_call) {
+  for (size_t offset = 0; offset < count;) {
+    const size_t planned_size = sizer.get_row_count();
+    const size_t size = std::min(planned_size, count - offset);
+    const auto start_time = std::chrono::steady_clock::now();
+    if (Status status = run_call(offset, size); !status.ok()) return status;
+    if (size == planned_size) sizer.record_completion(size, start_time);
+    offset += size;
+  }
+  return {};
+}
+
 class StoredRows {
  public:
-  Status read_rows(const Table::State& table, std::span<const int64_t> ids) {
-    row_bytes_ = get_stored_row_bytes(*table.binding->get_spec());
+  explicit StoredRows(const Table::State& table) : table_(table) {}
+
+  Status read_rows(std::span<const int64_t> ids) {
     rows_.resize(ids.size() * row_bytes_);
     versions_.resize(ids.size());
-    return run_row_call(
-        table, [&](ClientCore& core, const TableSpec& spec, Duration deadline, StatusCallback on_complete) {
-          const TableRows lookup{&spec, ids, rows_, versions_};
-          return core.get_rows({&lookup, 1}, {.uses_cache = false}, deadline, std::move(on_complete));
-        });
+    return run_sized_calls(sizer_, ids.size(), [&](size_t offset, size_t size) {
+      return run_row_call(table_, [&](ClientCore& core, const TableSpec& spec, Duration deadline,
+                                      StatusCallback on_complete) {
+        const TableRows lookup{&spec, ids.subspan(offset, size),
+                               MutableBytes(rows_).subspan(offset * row_bytes_, size * row_bytes_),
+                               std::span(versions_).subspan(offset, size)};
+        return core.get_rows({&lookup, 1}, {.is_background = true}, deadline, std::move(on_complete));
+      });
+    });
   }
 
   size_t get_count() const { return versions_.size(); }
@@ -49,7 +66,9 @@ class StoredRows {
   uint64_t get_version(size_t index) const { return versions_[index]; }
 
  private:
-  size_t row_bytes_ = 0;
+  const Table::State& table_;
+  const size_t row_bytes_ = get_stored_row_bytes(*table_.binding->get_spec());
+  BatchSizer sizer_{row_bytes_};
   Buffer rows_;
   std::vector<uint64_t> versions_;
 };
@@ -76,14 +95,14 @@ class EntryScanner {
     const size_t max_page_count = max_bytes_ / get_stored_row_bytes(*spec) / layout.get_page_capacity();
     std::vector<int64_t> page_rows(std::clamp<uint64_t>(max_page_count, 1, level.page_count - cursor_.page));
     std::iota(page_rows.begin(), page_rows.end(), level.first_page_row + cursor_.page);
-    if (Status status = rows_.read_rows(table_, page_rows); !status.ok()) return status;
+    if (Status status = rows_.read_rows(page_rows); !status.ok()) return status;
     const std::vector<int64_t> data_rows = list_entries(layout, page_rows);
     cursor_.page += page_rows.size();
     if (cursor_.page == level.page_count) {
       is_complete_ = cursor_.has_closed_class == 0;
       cursor_ = {.level = cursor_.level + 1U};
     }
-    return rows_.read_rows(table_, data_rows);
+    return rows_.read_rows(data_rows);
   }
 
   std::optional<uint64_t> get_cursor() const {
@@ -122,7 +141,7 @@ class EntryScanner {
   Cursor cursor_;
   bool is_complete_ = false;
   std::vector<uint64_t> keys_;
-  StoredRows rows_;
+  StoredRows rows_{table_};
 };
 
 // A cursor is valid in one table only, so the handle must not follow a name.
@@ -182,10 +201,10 @@ Result<ScanBatch> scan_changes(const Table::State& table, const Table::State& ba
   }
   const Result<RowList> list = list_changed_rows(table, *base_spec, cursor, max_bytes);
   if (!list.ok()) return list.get_status();
-  StoredRows rows;
-  StoredRows base_rows;
-  Status status = rows.read_rows(table, list->rows);
-  if (status.ok() && cursor < base_spec->options.row_count) status = base_rows.read_rows(base, list->rows);
+  StoredRows rows(table);
+  StoredRows base_rows(base);
+  Status status = rows.read_rows(list->rows);
+  if (status.ok() && cursor < base_spec->options.row_count) status = base_rows.read_rows(list->rows);
   if (!status.ok()) return status;
   ScanBatch batch;
   for (size_t index = 0; index < rows.get_count(); ++index) {
@@ -241,7 +260,8 @@ Result<uint64_t> Table::delete_stale_rows(std::chrono::nanoseconds max_age) cons
   Status status = prepare_scan(*state_, "delete_stale_rows");
   if (status.ok()) status = client::check_writable(*state_->binding);
   uint64_t count = 0;
-  for (EntryScanner scanner(*state_, kExpiryBatchBytes, 0); status.ok() && scanner.get_cursor();) {
+  BatchSizer sizer(get_stored_row_bytes(*state_->binding->get_spec()));
+  for (EntryScanner scanner(*state_, ScanOptions{}.max_bytes, 0); status.ok() && scanner.get_cursor();) {
     if (status = scanner.read_batch(); !status.ok()) break;
     std::vector<int64_t> keys;
     std::vector<bool> has_row;
@@ -252,14 +272,16 @@ Result<uint64_t> Table::delete_stale_rows(std::chrono::nanoseconds max_age) cons
       has_row.push_back(header.is_live());
     }
     std::vector<uint64_t> versions(keys.size());
-    client::CallParts parts;
-    parts.push_back(client::make_write_part({.table = *this,
-                                             .type = WriteType::kDelete,
-                                             .ids = keys,
-                                             .versions = versions,
-                                             .incarnation = incarnation},
-                                            /*should_copy=*/false, time));
-    status = state_->client->thread->run_calls(state_->client->options.timeout, std::move(parts));
+    status = run_sized_calls(sizer, keys.size(), [&](size_t offset, size_t size) {
+      const TableWrite write{.table = *this,
+                             .type = WriteType::kDelete,
+                             .ids = std::span(keys).subspan(offset, size),
+                             .versions = std::span(versions).subspan(offset, size),
+                             .incarnation = incarnation};
+      client::CallParts parts;
+      parts.push_back(client::make_write_part(write, /*should_copy=*/false, time));
+      return state_->client->thread->run_calls(state_->client->options.timeout, std::move(parts));
+    });
     for (size_t index = 0; index < keys.size(); ++index)
       count += has_row[index] && versions[index] != 0 ? 1 : 0;
   }
