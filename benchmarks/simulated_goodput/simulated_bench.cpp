@@ -167,6 +167,13 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
   if (leader != nullptr) leader->resume();
   if (load.finds_goodput) events_.run_for(4 * cluster_.config.timing.delta_retention);
 
+  summarize_calls(load, duration, report);
+  report.is_sustained = samples.check_sustained().value_or(false);
+  report.has_passed = !trial_.has_failed && report.is_sustained && report.p99_latency <= kLatencyBoundRounds;
+  return report;
+}
+
+void SimulatedBench::summarize_calls(const LoadOptions& load, Duration duration, TrialReport& report) const {
   const auto get_quantile = [&](const SharedHistogram& latency, double quantile) {
     return convert_to_rounds(convert_to_duration(latency.get_quantile_ms(quantile) / 1000));
   };
@@ -183,9 +190,6 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
   for (const auto& [time, latency] : trial_.burst_latencies) bursts.push_back(latency);
   std::ranges::sort(bursts);
   if (!bursts.empty()) report.burst_latency = convert_to_rounds(bursts[bursts.size() / 2]);
-  report.is_sustained = samples.check_sustained().value_or(false);
-  report.has_passed = !trial_.has_failed && report.is_sustained && report.p99_latency <= kLatencyBoundRounds;
-  return report;
 }
 
 void SimulatedBench::schedule_request(RequestSource source, ClientNode& client, RequestKind kind) {

@@ -90,6 +90,8 @@ class SimulatedBench {
   };
 
   void schedule_faults(Duration delay);
+  // Sets the rates and latencies of the calls, which were measured for `duration`.
+  void summarize_calls(const LoadOptions& load, Duration duration, TrialReport& report) const;
   void schedule_request(RequestSource source, ClientNode& client, RequestKind kind);
   void start_call(ClientNode& client, RequestKind kind, std::vector<int64_t> ids);
   void record_lookup(RequestKind kind, Duration start_time, size_t row_count);

@@ -21,11 +21,12 @@ struct CodeShape {
   uint32_t dimension = 0;   // k.
   uint32_t batch_size = 0;  // t: every multiset of t positions has disjoint recovery sets.
   uint32_t distance = 0;
+  uint32_t column_count = 1;  // Of a product: the length of its inner factor.
 };
 
 constexpr CodeShape multiply_shapes(const CodeShape& outer, const CodeShape& inner) {
   return {outer.length * inner.length, outer.dimension * inner.dimension, outer.batch_size * inner.batch_size,
-          outer.distance * inner.distance};
+          outer.distance * inner.distance, inner.length};
 }
 
 // Construction is cheap: the list methods compute their result on each call. Every method is thread-safe.

@@ -26,6 +26,8 @@ struct LayoutParameters {
   double storage_overhead = 0;
   double write_fan_out = 0;  // Mean number of holders of a row.
   bool is_replicated = false;
+  // The positions of a product form a grid, row by row, and a row's holders a subgrid. Otherwise 1.
+  uint32_t column_count = 1;
 };
 
 // Returns the most holders that a commit may ever skip. With f holders silent, the others must still cover

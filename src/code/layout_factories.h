@@ -21,7 +21,8 @@ inline LayoutParameters derive_parameters(std::string_view spec, const CodeShape
           .distance = shape.distance,
           .fault_limit = fault_limit,
           .degraded_batch_size = shape.batch_size - fault_limit,
-          .storage_overhead = static_cast<double>(shape.length) / shape.dimension};
+          .storage_overhead = static_cast<double>(shape.length) / shape.dimension,
+          .column_count = shape.column_count};
 }
 
 std::shared_ptr<const Layout> make_coded_layout(std::string_view spec, std::unique_ptr<BatchCode> code);

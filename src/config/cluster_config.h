@@ -90,6 +90,10 @@ struct Limits {
   uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.
   uint32_t open_symbol_files = 512;        // Not in the file: a server derives it from its descriptor limit.
   uint64_t min_staging_bytes = 256 << 10;  // Not in the file: with fewer retained bytes, folds are logged.
+  // Not in the file: PREPAREs are forwarded from this many holders per row. Those of single-row calls also
+  // need this many deltas per second and server, from which forwarders merge enough of them.
+  uint32_t min_forwarded_holders = 64;
+  uint32_t min_forwarded_delta_rate = 500;
 };
 
 using PoolId = uint32_t;  // Index into ClusterConfig::list_pools().

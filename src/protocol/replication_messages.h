@@ -61,23 +61,50 @@ template <typename Value>
          wire::decode(content, value);
 }
 
-// From a primary to an active holder.
-struct Prepare {
-  static constexpr MessageType kType = MessageType::kPrepare;
-  CommitIndex applied_index = 0;  // The sender's. No unit has committed at or before it.
-  bool is_datagram = false;
-  absl::InlinedVector<Bytes, 1> units;  // Each is a DeltaUnit, from encode_with_hash.
-  BATCHSTORE_FIELDS(applied_index, is_datagram, units)
+// Asks a holder to pass a unit on.
+struct Forwarding {
+  uint64_t sequence = 0;  // The DeltaUnit's.
+  absl::InlinedVector<Position, 8> holders;
+  BATCHSTORE_FIELDS(sequence, holders)
 };
 
-struct PrepareReply {
-  static constexpr MessageType kType = MessageType::kPrepareReply;
+// From a primary or a forwarder to an active holder.
+struct Prepare {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  CommitIndex applied_index =
+      0;  // The primary's, or the lowest of several. No unit has committed at or before it.
+  bool is_datagram = false;
+  absl::InlinedVector<Bytes, 1> units;  // Each is a DeltaUnit, from encode_with_hash.
+  std::vector<Forwarding> forwardings;  // To a forwarder: one per unit.
+  // From a forwarder: one per unit. The reply names these, because the primaries' sequences may be equal.
+  absl::InlinedVector<uint64_t, 4> reply_ids;
+  BATCHSTORE_FIELDS(applied_index, is_datagram, units, forwardings, reply_ids)
+};
+
+// A holder's answer to some units of a PREPARE.
+struct HolderAnswer {
   Epoch reachable_epoch = 0;  // Member::reachable_epoch of the holder, in its view when it logged the units.
   bool is_durable = false;    // Otherwise the units must be sent again.
-  bool answers_datagram = false;
   LogStamp durable_stamp = 0;
   absl::InlinedVector<uint64_t, 1> sequences;
-  BATCHSTORE_FIELDS(reachable_epoch, is_durable, answers_datagram, durable_stamp, sequences)
+  BATCHSTORE_FIELDS(reachable_epoch, is_durable, durable_stamp, sequences)
+};
+
+struct ForwardedReply {
+  Position holder = 0;
+  ServerId server = 0;  // That answered. The primary's view may have another one at that position.
+  HolderAnswer answer;  // Also a refusal if the forwarder cannot reach the holder.
+  BATCHSTORE_FIELDS(holder, server, answer)
+};
+
+// A forwarder sets only `forwarded_replies`.
+struct PrepareReply {
+  static constexpr MessageType kType = MessageType::kPrepareReply;
+  HolderAnswer answer;
+  bool answers_datagram = false;
+  bool has_reply_ids = false;  // As the sequences of `answer`.
+  std::vector<ForwardedReply> forwarded_replies;
+  BATCHSTORE_FIELDS(answer, answers_datagram, has_reply_ids, forwarded_replies)
 };
 
 struct CommitEntry {

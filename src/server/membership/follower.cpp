@@ -64,8 +64,10 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kTermProbe:
       return dispatch_message<TermProbe>(frame, [&](auto& probe) { handle_term_probe(connection, probe); });
     case MessageType::kPrepare:
-      return dispatch_message<Prepare>(
-          frame, [&](auto& prepare) { return receiver_.handle_prepare(connection, prepare); });
+      return dispatch_message<Prepare>(frame, [&](auto& prepare) {
+        return prepare.forwardings.empty() ? receiver_.handle_prepare(connection, prepare)
+                                           : replicator_.get_forwarder().handle_prepare(connection, prepare);
+      });
     case MessageType::kDeltaRequest:
       return dispatch_message<DeltaRequest>(
           frame, [&](auto& request) { return receiver_.handle_delta_request(connection, request); });

@@ -40,32 +40,35 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
 }
 
 bool DeltaReceiver::handle_prepare(const Prepare& prepare, ReplyCallback on_reply) {
-  PrepareReply refusal{.reachable_epoch = context_.state.get_member().reachable_epoch,
-                       .answers_datagram = prepare.is_datagram};
+  PrepareReply refusal{{.reachable_epoch = context_.state.get_member().reachable_epoch},
+                       prepare.is_datagram,
+                       !prepare.reply_ids.empty()};
+  if (refusal.has_reply_ids && prepare.reply_ids.size() != prepare.units.size()) return false;
   PrepareReply reply = refusal;
-  reply.is_durable = true;
+  reply.answer.is_durable = true;
   std::vector<DeltaId> new_deltas;
   bool is_well_formed = true;
-  for (const Bytes encoded : prepare.units) {
+  for (size_t unit_index = 0; unit_index < prepare.units.size(); ++unit_index) {
     is_well_formed =
-        decode_with_hash(encoded, unit_) &&
+        decode_with_hash(prepare.units[unit_index], unit_) &&
         std::ranges::all_of(unit_.deltas, [&](const RowDelta& delta) { return is_intact(delta); });
     if (!is_well_formed) break;
     context_.state.get_ledger().prefetch_rows(unit_.deltas.size(),
                                               [&](size_t index) { return unit_.deltas[index].row; });
     const bool is_accepted = can_accept(unit_, prepare.applied_index);
-    (is_accepted ? reply : refusal).sequences.push_back(unit_.sequence);
+    (is_accepted ? reply : refusal)
+        .answer.sequences.push_back(reply.has_reply_ids ? prepare.reply_ids[unit_index] : unit_.sequence);
     if (is_accepted) add_to_record(unit_, prepare.applied_index, new_deltas);
   }
   log_record();
   if (!is_well_formed) return false;
-  if (!refusal.sequences.empty()) on_reply(refusal);
-  if (reply.sequences.empty()) return true;
+  if (!refusal.answer.sequences.empty()) on_reply(refusal);
+  if (reply.answer.sequences.empty()) return true;
   unsynced_replies_.push_back({std::move(reply), std::move(on_reply), std::move(new_deltas)});
   replica_.sync([this] {
     UnsyncedReply synced = std::move(unsynced_replies_.front());
     unsynced_replies_.pop_front();
-    synced.reply.durable_stamp = replica_.get_durable_stamp();
+    synced.reply.answer.durable_stamp = replica_.get_durable_stamp();
     synced.on_reply(synced.reply);
   });
   return true;
@@ -82,7 +85,7 @@ bool DeltaReceiver::handle_prepare(ConnectionId connection, const Prepare& prepa
 absl::btree_set<DeltaId> DeltaReceiver::refuse_unsynced_prepares() {
   absl::btree_set<DeltaId> deltas;
   for (UnsyncedReply& unsynced : unsynced_replies_) {
-    unsynced.reply.is_durable = false;
+    unsynced.reply.answer.is_durable = false;
     deltas.insert(unsynced.new_deltas.begin(), unsynced.new_deltas.end());
   }
   return deltas;

@@ -29,6 +29,7 @@ class DeltaReceiver {
   // has only from them, so that no commit can have counted it.
   absl::btree_set<DeltaId> refuse_unsynced_prepares();
 
+  uint64_t get_prepared_delta_count() const { return status_.deltas_prepared; }
   // Returns the delta if its bytes are here. They are valid until the ledger changes.
   std::optional<RowDelta> find_row_delta(const DeltaId& id) const;
 

@@ -7,10 +7,6 @@
 namespace batchstore {
 namespace {
 
-// A holder with more than this queued gets nothing for now. It fetches what commits meanwhile.
-constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
-// A holder that has answered none of this many datagrams gets the stream.
-constexpr uint8_t kMaxUnansweredDatagrams = 4;
 // With this many holders, wake-ups and syncs are most of an update's cost, so a busy holder lets PREPAREs
 // wait to share them. The primary then collects their scattered replies for kReplyCollectionTime per wake-up.
 constexpr size_t kMinBatchedHolders = 32;
@@ -24,17 +20,19 @@ Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks
                        DeltaReceiver& receiver)
     : context_(context),
       replica_(replica),
-      links_(links),
+      links_(context, links),
       receiver_(receiver),
+      forwarder_(
+          context, links_, receiver,
+          [this](const PrepareReply& reply) { handle_prepare_reply(context_.state.get_position(), reply); }),
+      forwarder_selector_(context, links_, receiver),
       send_timer_(context.environment.runtime.create_timer([this] { send_messages(); })),
       resend_timer_(context.environment.runtime.create_timer([this] {
         first_unsent_sequence_ = 0;
         send_messages();
       })),
       holder_stamps_(context.environment.layout->get_parameters().position_count),
-      resume_times_(holder_stamps_.size(), Duration::min()),
-      unanswered_datagram_counts_(resume_times_.size()),
-      reachable_epochs_(resume_times_.size()) {}
+      reachable_epochs_(holder_stamps_.size()) {}
 
 // The holders' disks are about as full as this one, and each receives from as many primaries as a row has
 // holders.
@@ -66,6 +64,7 @@ void Replicator::replicate_deltas(std::span<const RowDelta> deltas, bool is_lone
   if (deltas.size() > 2) BATCHSTORE_PROBE("primary.unit_has_several_rows");  // A state is a second delta.
   Unit& started = start_unit(row, deltas, false, std::move(on_result));
   started.is_lone = started.may_use_datagrams = is_lone;
+  started.may_forward = forwarder_selector_.should_forward(started.holders.size(), is_lone);
 }
 
 void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
@@ -98,25 +97,27 @@ Replicator::Unit& Replicator::start_unit(const RowKey& row, std::span<const RowD
 }
 
 void Replicator::send_messages() {
-  const Duration now = context_.get_time();
+  absl::btree_map<Position, Prepare> forwarder_requests;
   absl::btree_map<Position, std::vector<Unit*>> unsent_units;
   for (auto entry = units_.lower_bound(std::exchange(first_unsent_sequence_, next_sequence_));
        entry != units_.end(); ++entry) {
     Unit& unit = entry->second;
+    if (std::exchange(unit.may_forward, false)) assign_forwarders(unit, forwarder_requests);
     if (std::exchange(unit.may_use_datagrams, false)) send_datagrams(unit);
     for (const Position holder : (unit.holders & context_.state.get_active()) - unit.recipients) {
       unsent_units[holder].push_back(&unit);
     }
   }
+  for (auto& [forwarder, request] : forwarder_requests) send_to_forwarder(forwarder, request);
   for (const auto& [holder, units] : unsent_units) {
     auto next = units.begin();
-    while (next != units.end() && now >= resume_times_[holder] &&
-           links_.get_queued_bytes(holder) <= kMaxQueuedPrepareBytes) {
+    while (next != units.end() && links_.can_send(holder)) {
       Prepare prepare{.applied_index = context_.state.get_applied_index()};
       for (size_t byte_count = 0; next != units.end() && byte_count < kFullWriteMessageBytes; ++next) {
         byte_count += prepare.units.emplace_back((*next)->encoded_deltas).size();
         (*next)->recipients.insert(holder);
         (*next)->datagram_recipients.erase(holder);
+        (*next)->forwarded_recipients.erase(holder);
       }
       send_prepare(holder, prepare);
     }
@@ -131,61 +132,118 @@ void Replicator::send_messages() {
   unsent_request_.units.clear();
 }
 
+bool Replicator::can_lose_datagram(const Unit& unit) const {
+  return ((unit.holders & context_.state.get_active()) - context_.session.get_readable()).size() <
+         context_.session.get_admission().skip_limit;
+}
+
 // A datagram costs less CPU time, and a busy holder can read several per wake-up. The commit skips
 // a holder that loses it, which then fetches the delta.
 void Replicator::send_datagrams(Unit& unit) {
-  PositionSet holders = unit.holders & context_.state.get_active();
-  if ((holders - context_.session.get_readable()).size() >= context_.session.get_admission().skip_limit)
-    return;
+  PositionSet holders = (unit.holders & context_.state.get_active()) - unit.recipients;
   holders.erase(context_.state.get_position());
+  if (holders.empty() || !can_lose_datagram(unit)) return;
   const Buffer encoded =
       wire::encode(Prepare::kType, Prepare{context_.state.get_applied_index(), true, {unit.encoded_deltas}});
-  const SplitFrame frame{encoded};
   // Lookups wait for a roll-forward.
   const bool can_wait = unit.holders.size() >= kMinBatchedHolders && !unit.commit.is_roll_forward;
   const Urgency urgency = can_wait ? Urgency::kBatched : Urgency::kImmediate;
-  Network& network = context_.environment.network;
-  const Duration now = context_.get_time();
   for (const Position holder : holders) {
-    if (now < resume_times_[holder]) continue;
-    const ConnectionId connection = links_.get_connection(holder);
-    uint8_t& unanswered_count = unanswered_datagram_counts_[holder];
-    if (unanswered_count == kMaxUnansweredDatagrams) {
-      BATCHSTORE_PROBE("primary.datagrams_suspended");
-      network.suspend_datagrams(connection, std::exchange(unanswered_count, 0));
-    } else if (frame.size() + kFrameOverheadBytes <= network.get_datagram_capacity(connection) &&
-               network.try_send_datagram(connection, {&frame, 1}, urgency)) {
-      ++unanswered_count;
-      unit.datagram_recipients.insert(holder);
-    }
+    if (!links_.check_datagram_replies(holder) || !links_.try_send_datagram(holder, encoded, urgency))
+      continue;
+    links_.expect_datagram_reply(holder);
+    unit.datagram_recipients.insert(holder);
   }
   unit.recipients |= unit.datagram_recipients;
 }
 
-Duration Replicator::get_datagram_latency() const {
-  return context_.get_time() - datagram_peak_time_ < kPeakLatencyLifetime ? datagram_latency_ : Duration{};
+void Replicator::assign_forwarders(Unit& unit, absl::btree_map<Position, Prepare>& requests) {
+  const bool is_datagram = unit.is_lone && can_lose_datagram(unit);
+  // The streams report all failures but a silent one, and a saturated group answers a large call late.
+  const Timing& timing = context_.get_timing();
+  unit.forwarding_timeout =
+      is_datagram ? timing.lag_timeout + PrepareForwarder::kBatchInterval : 2 * timing.get_settle_timeout();
+  for (PositionSet holders = unit.holders & context_.state.get_active(); !holders.empty();) {
+    const Position forwarder = forwarder_selector_.get_forwarder(*holders.begin());
+    const PositionSet row = forwarder_selector_.select_row(holders, forwarder);
+    holders -= row;
+    if (!row.contains(forwarder) ||
+        !forwarder_selector_.is_usable(forwarder, get_loss_timeout(unit.forwarding_timeout)))
+      continue;
+    Prepare& request = requests[forwarder];
+    request.applied_index = context_.state.get_applied_index();
+    request.is_datagram = is_datagram && (request.units.empty() || request.is_datagram);
+    request.units.emplace_back(unit.encoded_deltas);
+    Forwarding& forwarding = request.forwardings.emplace_back();
+    forwarding.sequence = unit.commit.sequence;
+    for (const Position holder : row) forwarding.holders.push_back(holder);
+    unit.forwarded_recipients |= row;
+  }
+  unit.recipients |= unit.forwarded_recipients;
 }
 
-void Replicator::record_datagram_latency(Duration latency) {
-  const Duration peak = get_datagram_latency();
-  datagram_latency_ = std::max(latency, peak - peak / 64);
-  if (datagram_latency_ == latency) datagram_peak_time_ = context_.get_time();
+void Replicator::send_to_forwarder(Position forwarder, Prepare& request) {
+  if (forwarder == context_.state.get_position()) {
+    BATCHSTORE_CHECK(forwarder_.handle_prepare(PrepareForwarder::kOwnPrimary, request));
+    return;
+  }
+  forwarder_selector_.expect_reply(forwarder);
+  if (request.is_datagram &&
+      links_.try_send_datagram(forwarder, wire::encode(Prepare::kType, request), Urgency::kBatched))
+    return;
+  request.is_datagram = false;
+  links_.send_on_stream(forwarder, request);
 }
 
-void Replicator::resend_lost_datagrams() {
-  const Duration loss_time =
-      context_.get_time() - std::max(context_.get_timing().lag_timeout, 2 * get_datagram_latency());
+Duration Replicator::get_peak_latency() const {
+  return context_.get_time() - peak_time_ < kPeakLatencyLifetime ? peak_latency_ : Duration{};
+}
+
+Duration Replicator::get_loss_timeout(Duration min_timeout) const {
+  return std::max(min_timeout, 2 * get_peak_latency());
+}
+
+void Replicator::record_latency(Duration latency) {
+  const Duration peak = get_peak_latency();
+  peak_latency_ = std::max(latency, peak - peak / 64);
+  if (peak_latency_ == latency) peak_time_ = context_.get_time();
+}
+
+void Replicator::resend_directly(Unit& unit, const PositionSet& holders) {
+  const PositionSet resent = holders & (unit.datagram_recipients | unit.forwarded_recipients);
+  if (resent.empty()) return;
+  if (resent.intersects(unit.forwarded_recipients)) {
+    BATCHSTORE_PROBE("primary.forwarder_bypassed");
+    unit.bypassed_holders |= resent & unit.forwarded_recipients;
+    unit.bypass_time = context_.get_time();
+  }
+  unit.datagram_recipients -= resent;
+  unit.forwarded_recipients -= resent;
+  unit.recipients -= resent - unit.commit.synced_holders;
+  schedule_resend();
+}
+
+void Replicator::resend_lost_prepares() {
+  const Duration now = context_.get_time();
+  const PositionSet& readable = context_.session.get_readable();
   for (auto& [sequence, unit] : units_) {
-    if (unit.start_time > loss_time) break;
-    if (unit.is_requested || unit.datagram_recipients.empty()) continue;
-    BATCHSTORE_PROBE("primary.datagrams_resent");
-    unit.recipients -= std::exchange(unit.datagram_recipients, {}) - unit.commit.synced_holders;
-    schedule_resend();
+    if (unit.is_requested) continue;
+    const Duration age = now - unit.start_time;
+    if (!unit.datagram_recipients.empty() && age >= get_loss_timeout(context_.get_timing().lag_timeout)) {
+      BATCHSTORE_PROBE("primary.datagrams_resent");
+      resend_directly(unit, unit.datagram_recipients);
+    }
+    const bool is_late = age >= get_loss_timeout(unit.forwarding_timeout);
+    PositionSet lost;
+    for (const Position holder : unit.forwarded_recipients) {
+      if (is_late || !readable.contains(forwarder_selector_.get_forwarder(holder))) lost.insert(holder);
+    }
+    resend_directly(unit, lost);
   }
 }
 
 void Replicator::send_prepare(Position holder, const Prepare& prepare) {
-  if (holder != context_.state.get_position()) return context_.send(links_.get_connection(holder), prepare);
+  if (holder != context_.state.get_position()) return links_.send_on_stream(holder, prepare);
   BATCHSTORE_CHECK(receiver_.handle_prepare(
       prepare, [this, holder](const PrepareReply& reply) { handle_prepare_reply(holder, reply); }));
 }
@@ -195,21 +253,33 @@ void Replicator::schedule_resend() {
   resend_timer_->set_deadline(context_.get_time() + context_.get_timing().get_retry_delay());
 }
 
-void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply) {
-  if (reply.answers_datagram) unanswered_datagram_counts_[holder] = 0;
+void Replicator::handle_prepare_reply(Position peer, const PrepareReply& reply) {
+  if (reply.answers_datagram) links_.record_datagram_reply(peer);
+  if (reply.has_reply_ids) return forwarder_.handle_answer(peer, reply.answer);
+  if (reply.forwarded_replies.empty()) return record_answer(peer, reply.answer, reply.answers_datagram);
+  forwarder_selector_.record_reply(peer);
+  const std::vector<Member>& members = context_.state.get_view().members;
+  for (const auto& [holder, server, answer] : reply.forwarded_replies) {
+    if (holder < members.size() && members[holder].server == server && members[holder].is_active())
+      record_answer(holder, answer, /*answers_datagram=*/false);
+  }
+}
+
+void Replicator::record_answer(Position holder, const HolderAnswer& answer, bool answers_datagram) {
   // A holder discards its pending deltas when it rejoins.
-  const bool is_copy =
-      reply.is_durable && reply.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
+  const bool is_copy = answer.is_durable &&
+                       answer.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
   if (is_copy) {
     HolderStamp& last = holder_stamps_[holder];
-    last = {std::max(last.stamp, reply.durable_stamp), context_.state.get_view().members[holder].server};
+    last = {std::max(last.stamp, answer.durable_stamp), context_.state.get_view().members[holder].server};
     unsent_stamps_.insert(holder);
   }
-  for (const uint64_t sequence : reply.sequences) {
+  for (const uint64_t sequence : answer.sequences) {
     const auto entry = units_.find(sequence);
     if (entry == units_.end()) continue;
     Unit& unit = entry->second;
-    if (reply.answers_datagram) record_datagram_latency(context_.get_time() - unit.start_time);
+    if (answers_datagram || unit.forwarded_recipients.contains(holder))
+      record_latency(context_.get_time() - unit.start_time);
     if (is_copy) {
       unit.commit.synced_holders.insert(holder);
       request_commit_if_ready(unit);
@@ -248,8 +318,12 @@ void Replicator::handle_commit_reply(const CommitReply& reply) {
     auto unit = units_.extract(sequence);
     if (unit.empty()) continue;
     if (const Unit& done = unit.mapped(); done.is_lone) {
+      // A forwarder's batching is no sign of overload.
+      const Duration batching_delay =
+          done.forwarded_recipients.empty() ? Duration{} : PrepareForwarder::kBatchInterval;
       pacer_.record_commit(now, static_cast<uint32_t>(done.holders.size()),
-                           done.request_time - done.start_time, now - done.request_time);
+                           std::max(done.request_time - done.start_time - batching_delay, Duration{}),
+                           now - done.request_time);
     }
     unit_bytes_ -= unit.mapped().count_bytes();
     for (CommitEntry& entry : unit.mapped().commit.entries) {
@@ -329,7 +403,7 @@ void Replicator::follow_leader(Epoch settled_epoch) {
     return !std::ranges::binary_search(assigned, DeltaId{unit.row, unit.commit.entries.front().version});
   });
   for (auto& [sequence, unit] : units_) request_commit_if_ready(unit);
-  resend_lost_datagrams();
+  resend_lost_prepares();
   failed_holders_ =
       find_awaited_holders(context_.get_timing().eviction_timeout) - context_.session.get_readable();
   if (!assigned.empty()) start_roll_forwards();
@@ -354,13 +428,16 @@ void Replicator::start_roll_forwards() {
     const RowKey row = deltas.front().row;
     // Lookups wait for these rows, and after single-row writes the primary has no stream to their holders.
     start_unit(row, deltas, true, [](Outcome) {}).may_use_datagrams =
-        deltas_by_anchor.size() <= kMaxUnansweredDatagrams;
+        deltas_by_anchor.size() <= PrepareLinks::kMaxUnansweredDatagrams;
   }
 }
 
 void Replicator::handle_disconnect(Position holder) {
-  resume_times_[holder] = context_.get_time() + context_.get_timing().heartbeat_interval;
+  links_.handle_disconnect(holder);
+  forwarder_.handle_disconnect(holder);
   for (auto& [sequence, unit] : units_) {
+    if (forwarder_selector_.get_forwarder(holder) == holder)
+      resend_directly(unit, forwarder_selector_.select_row(unit.forwarded_recipients, holder));
     if (unit.commit.synced_holders.contains(holder)) continue;
     unit.recipients.erase(holder);
     schedule_resend();
@@ -389,7 +466,17 @@ PositionSet Replicator::find_awaited_holders(Duration min_duration) const {
   PositionSet stalled;
   for (const auto& [sequence, unit] : units_) {
     if (unit.start_time > stall_time) break;
-    if (!unit.is_requested) stalled |= unit.holders - unit.commit.synced_holders;
+    if (unit.is_requested) continue;
+    PositionSet awaited = unit.holders - unit.commit.synced_holders;
+    // The cause may be the holder's forwarder, unless the leader has found the holder slow too.
+    PositionSet indirect = unit.forwarded_recipients;
+    if (unit.bypass_time > stall_time) indirect |= unit.bypassed_holders;
+    indirect &= context_.session.get_readable();
+    for (const Position holder : indirect) {
+      const Position forwarder = forwarder_selector_.get_forwarder(holder);
+      if (forwarder != holder && forwarder != context_.state.get_position()) awaited.erase(holder);
+    }
+    stalled |= awaited;
   }
   stalled.erase(context_.state.get_position());
   return stalled & context_.state.get_active();

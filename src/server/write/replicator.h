@@ -5,9 +5,9 @@
 #include <map>
 
 #include "node/paused_tables.h"
-#include "server/peer_links.h"
 #include "server/state/replica.h"
-#include "server/write/delta_receiver.h"
+#include "server/write/forwarder_selector.h"
+#include "server/write/prepare_forwarder.h"
 #include "server/write/write_pacer.h"
 
 namespace batchstore {
@@ -42,7 +42,7 @@ class Replicator {
   void start_epoch(bool is_continuous);
   // Call for each LogUpdate. Aborts the units of settled epochs, and starts and stops roll-forwards.
   void follow_leader(Epoch settled_epoch);
-  void handle_prepare_reply(Position holder, const PrepareReply& reply);
+  void handle_prepare_reply(Position peer, const PrepareReply& reply);
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
   // These two are the fields of MemberHealth.
@@ -52,6 +52,7 @@ class Replicator {
   bool awaits_eviction(const RowKey& row) const;
   bool has_overdue_eviction() const { return !failed_holders_.empty(); }
   WritePacer& get_pacer() { return pacer_; }
+  PrepareForwarder& get_forwarder() { return forwarder_; }
   bool has_units() const { return !units_.empty(); }
   bool awaits_commit_reply() const {
     return std::ranges::any_of(units_, [](const auto& entry) { return entry.second.is_requested; });
@@ -63,10 +64,16 @@ class Replicator {
     RowKey row;  // Of the first delta.
     Buffer encoded_deltas;
     PositionSet holders;
-    PositionSet recipients;           // They have been sent the unit, and have not refused it.
-    PositionSet datagram_recipients;  // Those of them that got only a datagram.
+    PositionSet recipients;            // They have been sent the unit, and have not refused it.
+    PositionSet datagram_recipients;   // Those of them that got only a datagram.
+    PositionSet forwarded_recipients;  // Those of them for which only a forwarder got the unit.
     bool is_lone = false;
-    bool may_use_datagrams = false;  // Until its first PREPAREs are sent.
+    bool may_use_datagrams = false;  // These two hold until its first PREPAREs are sent.
+    bool may_forward = false;
+    // The least time after which the forwarded PREPAREs count as lost.
+    Duration forwarding_timeout{};
+    PositionSet bypassed_holders;  // They have left forwarded_recipients, the last of them at bypass_time.
+    Duration bypass_time{};
     Duration start_time{};
     Duration request_time{};
     bool is_requested = false;  // In the current epoch.
@@ -86,29 +93,41 @@ class Replicator {
     return context_.state.get_tables().get_holders(row).empty();
   }
   void remove_dropped_state(Unit& unit);
+  void record_answer(Position holder, const HolderAnswer& answer, bool answers_datagram);
   void request_commit_if_ready(Unit& unit);
   // Makes the next send_messages consider all units again.
   void schedule_resend();
   void send_messages();
   void send_prepare(Position holder, const Prepare& prepare);
+  // Returns whether the unit can commit although a holder loses its datagram.
+  bool can_lose_datagram(const Unit& unit) const;
   void send_datagrams(Unit& unit);
-  // Makes the units whose datagrams have not brought a quorum in time use the streams.
-  void resend_lost_datagrams();
-  Duration get_datagram_latency() const;
-  void record_datagram_latency(Duration latency);
+  // Adds the unit to the requests for those of its forwarders that are usable.
+  void assign_forwarders(Unit& unit, absl::btree_map<Position, Prepare>& requests);
+  void send_to_forwarder(Position forwarder, Prepare& request);
+  // Makes `holders` get the unit on their own streams, unless they have synced it or get it there already.
+  void resend_directly(Unit& unit, const PositionSet& holders);
+  // Does that for the units whose datagrams or forwarders have not brought a quorum in time.
+  void resend_lost_prepares();
+  // Returns after how long a datagram or a forwarded PREPARE counts as lost.
+  Duration get_loss_timeout(Duration min_timeout) const;
+  Duration get_peak_latency() const;
+  void record_latency(Duration latency);
 
   const ServerContext& context_;
   Replica& replica_;
-  PeerLinks& links_;
+  PrepareLinks links_;
   DeltaReceiver& receiver_;
+  PrepareForwarder forwarder_;
+  ForwarderSelector forwarder_selector_;
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> resend_timer_;
   std::map<uint64_t, Unit> units_;  // By sequence.
   uint64_t unit_bytes_ = 0;         // The sum of Unit::count_bytes.
   uint64_t next_sequence_ = 1;
   uint64_t first_unsent_sequence_ = 1;
-  Duration datagram_latency_{};  // The decaying peak of the time until a datagram is answered.
-  Duration datagram_peak_time_{};
+  Duration peak_latency_{};  // Decays. Of the replies to datagrams and from forwarders.
+  Duration peak_time_{};
   absl::flat_hash_set<TableId> paused_tables_;
   PositionSet
       failed_holders_;  // Not readable, and awaited for the eviction timeout. As of the last LogUpdate.
@@ -116,9 +135,7 @@ class Replicator {
   CommitRequest unsent_request_;
   std::vector<HolderStamp> holder_stamps_;  // By position, from the last reply.
   PositionSet unsent_stamps_;
-  std::vector<Duration> resume_times_;               // By position: the holder gets nothing until then.
-  std::vector<uint8_t> unanswered_datagram_counts_;  // By position, since it last answered one.
-  std::vector<Epoch> reachable_epochs_;              // By position, in the previous view.
+  std::vector<Epoch> reachable_epochs_;  // By position, in the previous view.
 };
 
 }  // namespace batchstore

@@ -190,7 +190,7 @@ TEST_F(DeposedLeader, LeavesNoServerThatPreparesInItsTerm) {
   cluster_->set_frame_hook([&](const FrameInfo& info) {
     PrepareReply reply;
     if (info.destination == "operator" && decode_message(info.frame, reply))
-      durable_flags.push_back(reply.is_durable);
+      durable_flags.push_back(reply.answer.is_durable);
     return FrameAction::kDeliver;
   });
   for (const Epoch epoch : {old_epoch, new_epoch}) {

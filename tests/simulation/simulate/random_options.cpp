@@ -107,6 +107,10 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   options.planners = {.thread_count = random.draw_element({0U, 1U, 2U, 2U, 4U}),
                       .drafts_all_requests = random.draw_boolean(0.6),
                       .max_delay = random.draw_element<Duration>({100us, 3ms, 30ms})};
+  if (Random forwarding(mix_bits(~seed)); forwarding.draw_boolean(0.6)) {
+    options.limits.min_forwarded_holders = 0;
+    options.limits.min_forwarded_delta_rate = forwarding.draw_element({0U, 0U, 20U});
+  }
   if (layout.empty()) draw_later_pools(Random(mix_bits(seed)), options);
   return options;
 }
@@ -130,7 +134,7 @@ std::string describe_options(const ClusterOptions& options) {
              "remembered_writes "
              "{}, "
              "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
-             "slot_map_bytes {}, min_staging_bytes {}, skipped_holder_percent {}",
+             "slot_map_bytes {}, min_staging_bytes {}, min_forwarded_holders {}, skipped_holder_percent {}",
              options.code, config.group_count, options.added_group_count, config.servers.size(),
              config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.zone_count,
              options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms,
@@ -139,7 +143,7 @@ std::string describe_options(const ClusterOptions& options) {
              limits.queued_reads, limits.queued_write_bytes, limits.retained_delta_bytes,
              limits.deduplication_capacity, limits.unstable_commits, limits.remembered_changes,
              limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.slot_map_bytes,
-             limits.min_staging_bytes, limits.skipped_holder_percent) +
+             limits.min_staging_bytes, limits.min_forwarded_holders, limits.skipped_holder_percent) +
          fmt::format("; {} planner threads for {} requests, with delays up to {} us",
                      options.planners.thread_count, options.planners.drafts_all_requests ? "all" : "large",
                      options.planners.max_delay / 1us) +

@@ -1,0 +1,174 @@
+// PREPAREs that reach their holders through a forwarder in the primary's column of the code's grid.
+#include <numeric>
+
+#include "protocol/leader_messages.h"
+#include "protocol/replication_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+// A row of the grid has four holders, and a commit may skip three. So each commit needs all forwarders.
+class ForwardedPrepares : public Scenario {
+ protected:
+  static constexpr size_t kColumnCount = 7;
+
+  void start_grid(uint32_t min_delta_rate = 0) {
+    start_cluster({.code = "simplex7,simplex7",
+                   .limits = {.min_forwarded_holders = 16, .min_forwarded_delta_rate = min_delta_rate}},
+                  {.cache_bytes = 0}, {.row_count = 4000, .dimension = 4});
+    cluster_->world.links.get_options().datagram_capacity = 1444;
+    write_row(WriteKind::kPut, kRow);
+    run_for(300ms);
+  }
+
+  // Returns a forwarder of kRow in another row of the grid than its primary.
+  ServerNode& get_forwarder() {
+    const ServerId primary = get_plain_server(kRow);
+    for (const Position holder : get_holders(kRow)) {
+      if (holder != primary && holder % kColumnCount == primary % kColumnCount)
+        return cluster_->servers[holder];
+    }
+    std::abort();
+  }
+
+  // Applies `choose_action` to each PREPARE, and counts them.
+  void inspect_prepares(std::function<FrameAction(const FrameInfo&, const Prepare&)> choose_action = {}) {
+    cluster_->set_frame_hook([this, choose_action = std::move(choose_action)](const FrameInfo& info) {
+      Prepare prepare;
+      if (!decode_message(info.frame, prepare)) return FrameAction::kDeliver;
+      ++message_count_;
+      unit_count_ += prepare.units.size();
+      direct_count_ += prepare.forwardings.empty() && prepare.reply_ids.empty() ? 1 : 0;
+      return choose_action ? choose_action(info, prepare) : FrameAction::kDeliver;
+    });
+  }
+
+  // Starts a single-row add every `interval`, and waits for all of them.
+  void add_to_rows(int64_t row_count, Duration interval) {
+    std::vector<PendingCall> calls;
+    for (int64_t id = 0; id < row_count; ++id, run_for(interval))
+      calls.push_back(start_write(WriteKind::kAdd, {id * 7919 % 4000}, id % 2));
+    for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  }
+
+  Duration measure_write() {
+    const Duration start_time = cluster_->world.events.get_time();
+    write_row(WriteKind::kAdd, kRow);
+    return cluster_->world.events.get_time() - start_time;
+  }
+
+  size_t message_count_ = 0;
+  size_t unit_count_ = 0;
+  size_t direct_count_ = 0;
+};
+
+TEST_F(ForwardedPrepares, OfALargeCallUseOnlyTheLinesOfTheGrid) {
+  start_grid();
+  inspect_prepares();
+  std::vector<int64_t> ids(2000);
+  std::iota(ids.begin(), ids.end(), 0);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, ids)), ErrorCode::kOk);
+  EXPECT_EQ(direct_count_, 0);
+  // Each server sends one request to each peer in its column, and two batches to each in its row.
+  EXPECT_LE(message_count_, cluster_->servers.size() * 3 * (kColumnCount - 1));
+}
+
+TEST_F(ForwardedPrepares, OfSingleRowCallsShareMessagesOnlyUnderLoad) {
+  start_grid(/*min_delta_rate=*/100);
+  inspect_prepares();
+  add_to_rows(100, 10ms);  // 33 deltas per second and server.
+  EXPECT_EQ(direct_count_, message_count_);
+  add_to_rows(1000, 500us);
+  message_count_ = unit_count_ = 0;
+  add_to_rows(1000, 500us);
+  EXPECT_LT(message_count_, unit_count_ * 2 / 3);
+}
+
+TEST_F(ForwardedPrepares, CountForNoCommitBeforeTheirHoldersHaveSynced) {
+  start_grid();
+  const ServerId primary = get_plain_server(kRow);
+  for (const Position holder : get_holders(kRow)) {
+    if (holder % kColumnCount == primary % kColumnCount) continue;
+    DiskBehavior& behavior = cluster_->servers[holder].get_disk().get_behavior();
+    behavior.min_delay = behavior.max_delay = 70ms;
+  }
+  EXPECT_GE(measure_write(), 70ms);
+}
+
+TEST_F(ForwardedPrepares, BypassACrashedForwarderAtOnce) {
+  start_grid();
+  ServerNode& forwarder = get_forwarder();
+  inspect_prepares([&](const FrameInfo& info, const Prepare&) {
+    return info.source == forwarder.get_name() ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const PendingCall write = start_write(WriteKind::kAdd, {kRow, kRow + 1});
+  run_for(20ms);
+  ASSERT_FALSE(write->has_value());
+  forwarder.crash();
+  run_for(40ms);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+}
+
+TEST_F(ForwardedPrepares, BypassAPausedForwarderOnceItLags) {
+  start_grid();
+  get_forwarder().pause();
+  const PendingCall write = start_write(WriteKind::kAdd, {kRow, kRow + 1});
+  run_for(300ms);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_LE(get_eviction_count(), 1);
+  get_forwarder().resume();
+}
+
+TEST_F(ForwardedPrepares, AvoidAForwarderThatLosesThem) {
+  start_grid();
+  inspect_prepares([name = get_forwarder().get_name()](const FrameInfo& info, const Prepare& prepare) {
+    return info.destination == name && !prepare.forwardings.empty() ? FrameAction::kHold
+                                                                    : FrameAction::kDeliver;
+  });
+  EXPECT_LT(measure_write(), 250ms);
+  EXPECT_EQ(get_probe_count("primary.forwarder_bypassed"), 1);
+  measure_write();
+  EXPECT_EQ(get_probe_count("primary.forwarder_bypassed"), 1);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(ForwardedPrepares, ReportNoHolderAsStalledIfItsForwarderIsSilent) {
+  start_grid();
+  size_t stalled_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const auto is_source = [&](int64_t id) {
+      return info.source == cluster_->servers[get_plain_server(id)].get_name();
+    };
+    if (HeartbeatReply reply; decode_message(info.frame, reply))
+      stalled_count += reply.health.stalled_holders.size();
+    Prepare prepare;
+    return !is_source(kRow) && !is_source(kRow + 1) && decode_message(info.frame, prepare) &&
+                   !prepare.reply_ids.empty()
+               ? FrameAction::kHold
+               : FrameAction::kDeliver;
+  });
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow, kRow + 1})), ErrorCode::kOk);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_GT(get_probe_count("primary.forwarder_bypassed"), 0);
+  EXPECT_EQ(stalled_count, 0);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(ForwardedPrepares, AreSentDirectlyIfTheForwardersLinksFail) {
+  start_grid();
+  inspect_prepares([name = get_forwarder().get_name()](const FrameInfo& info, const Prepare& prepare) {
+    return info.source == name && !prepare.reply_ids.empty() ? FrameAction::kReset : FrameAction::kDeliver;
+  });
+  const PendingCall write = start_write(WriteKind::kAdd, {kRow, kRow + 1});
+  run_for(100ms);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("forwarder.units_refused"), 0);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
