@@ -9,6 +9,7 @@
 
 #include "bench/row_content.h"
 #include "client/api/callback_thread.h"
+#include "client/api/split_policy.h"
 
 namespace batchstore {
 namespace {
@@ -177,12 +178,14 @@ void Worker::start_call(Call& call) {
   }
   context_.verifier.get_minimum_versions(ids, call.minimum_versions);
   call.wall_start_time = get_wall_time();
+  const auto on_complete = [this, &call](const Status& status) { finish_call(call, status); };
   CallOptions options{.timeout = timeout,
                       .versions = call.versions,
-                      .on_complete = client::InternalCallback{[this, &call](const Status& status) {
-                        finish_call(call, status);
-                      }},
+                      .on_complete = on_complete,
                       .phases = &call.lookup_phases};
+  // On the I/O thread, the check of a large lookup would delay the start of the next one.
+  if (!is_lookup || !client::SplitPolicy::is_large_lookup(ids.size()))
+    options.on_complete = client::InternalCallback{on_complete};
   if (is_lookup) {
     table_.get_async(ids, rows, std::move(options));
   } else {
@@ -214,7 +217,7 @@ void Worker::finish_call(Call& call, const Status& status) {
   std::unique_lock lock(mutex_);
   const bool was_at_limit = is_at_limit(stream);
   release_call(call);
-  // A closed loop continues on the client's thread, which saves two context switches per call.
+  // A closed loop continues on this thread of the client, which saves two context switches per call.
   Call* next_call = status.ok() && is_closed_loop(stream) ? take_due_call(stream, get_phase_time()) : nullptr;
   if (next_call != nullptr) {
     lock.unlock();
