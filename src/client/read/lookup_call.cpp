@@ -100,7 +100,7 @@ void LookupCall::write_output(MutableBytes output, Bytes content) const {
 }
 
 void LookupCall::prefetch_output(const ReadAttempt& attempt) const {
-  const Bytes output(attempt.buffer, get_lookup(*attempt.target).row_bytes);
+  const Bytes output(attempt.buffer, attempt.reply_bytes - sizeof(RowTrailer));
   if (attempt.set_size > 1 || !has_large_output_) {
     return prefetch_bytes(output.first(std::min(output.size(), kPrefetchedOutputBytes)));
   }
@@ -114,7 +114,7 @@ Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes 
   const RowTrailer trailer = read_trailer(symbol);
   attempt.trailer.version ^= trailer.version;
   attempt.trailer.hash ^= trailer.hash;
-  const MutableBytes content(attempt.buffer, get_lookup(*attempt.target).row_bytes);
+  const MutableBytes content(attempt.buffer, symbol.size() - sizeof trailer);
   if (attempt.set_size == 1) return symbol.first(content.size());
   if (attempt.received_count == 0) {
     std::memcpy(content.data(), symbol.data(), content.size());
