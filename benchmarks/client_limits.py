@@ -1,17 +1,18 @@
 """Measures the limits of the client beside Valkey's, on loopback. Needs 32 idle cores and valkey-server.
 
-`rate` is one client process with two lookups of 4,096 uniform ids in flight, from C++ and, if the package is
-installed, from Python. The servers have all rows in memory. `cache` is that load on a table of 1 GiB, with
-caches of 8 and 256 MiB. `cost` has many clients, encryption and a read budget.
+`rate` is one client process with 2 or 8 lookups of 4,096 uniform ids in flight, from C++ and, if the package
+is installed, from Python. The servers have all rows in memory. `cache` is the first load on a table of 1 GiB,
+with caches of 8 and 256 MiB. `cost` has many clients, encryption and a read budget.
 Each line has thousand rows/s, the CPU microseconds per row of clients + nodes, and the ratios of the rows per
 second and per CPU-second: to Valkey, or in `cache` to no cache.
-The C++ clients check every row. Python checks its last two lookups.
+The C++ clients check every row. Python checks its last lookups.
 """
 
 import argparse
 import collections
 import contextlib
 import importlib.util
+import itertools
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -65,7 +66,7 @@ class Systems:
             raise BenchmarkError(f"bench reported {errors}")
         return result
 
-    def measure_python(self, row_bytes: int) -> Result:
+    def measure_python(self, row_bytes: int, in_flight: int) -> Result:
         import batchstore
 
         with batchstore.connect(self.cluster_file, cache_bytes=0) as client:
@@ -76,7 +77,7 @@ class Systems:
             )
             table = client.open_table(name)
             batches = np.random.default_rng().integers(table.row_count, size=(1024, LARGE_BATCH))
-            futures = collections.deque(table.prefetch(ids) for ids in batches[-2:])
+            futures = collections.deque(table.prefetch(ids) for ids in batches[-in_flight:])
             count = 0
             for seconds in (WARMUP_SECONDS, self.options.seconds):
                 first_count, start_time = count, time.perf_counter()
@@ -134,39 +135,29 @@ def list_clients(options: argparse.Namespace) -> dict[str, Path]:
     return {"C++": options.build_directory / "batchstore"} | ({"old": options.old} if options.old else {})
 
 
-def make_single_load(row_count: int, row_bytes: int) -> list[object]:
-    return [
-        "--rows",
-        row_count,
-        "--row-bytes",
-        row_bytes,
-        "--batch",
-        LARGE_BATCH,
-        "--in-flight",
-        2,
-        "--workers",
-        1,
-    ]
+def make_single_load(row_count: int, row_bytes: int, in_flight: int) -> list[object]:
+    table = ["--rows", row_count, "--row-bytes", row_bytes]
+    return [*table, "--workers", 1, "--batch", LARGE_BATCH, "--in-flight", in_flight]
 
 
 def measure_rates(options: argparse.Namespace, is_encrypted: bool) -> None:
     with start_systems(options, options.rate_servers, 0, is_encrypted) as systems:
-        for row_bytes in options.row_bytes:
-            load = make_single_load(RATE_ROW_COUNT, row_bytes)
-            name = f"{row_bytes}B{' encrypted' * is_encrypted}"
+        for row_bytes, in_flight in itertools.product(options.row_bytes, options.in_flight):
+            load = make_single_load(RATE_ROW_COUNT, row_bytes, in_flight)
+            name = f"{row_bytes}B{' enc' * is_encrypted} f{in_flight}"
             valkey = systems.measure_valkey(load)
             print_result(f"{name} Valkey", valkey, valkey)
             for client, executable in list_clients(options).items():
                 result = systems.measure_bench(executable, [*load, "--cache-bytes", 0])
                 print_result(f"{name} {client}", result, valkey)
             if importlib.util.find_spec("batchstore"):
-                print_result(f"{name} Python", systems.measure_python(row_bytes), valkey)
+                print_result(f"{name} Python", systems.measure_python(row_bytes, in_flight), valkey)
 
 
 def measure_caches(options: argparse.Namespace) -> None:
     for row_bytes in options.row_bytes:
         with start_systems(options, options.rate_servers, 0, is_encrypted=False, has_valkey=False) as systems:
-            load = make_single_load(options.table_bytes // row_bytes, row_bytes)
+            load = make_single_load(options.table_bytes // row_bytes, row_bytes, in_flight=2)
             for client, executable in list_clients(options).items():
                 uncached = systems.measure_bench(
                     executable, [*load, "--cache-bytes", 0], CACHE_WARMUP_SECONDS
@@ -202,8 +193,9 @@ def main() -> None:
     parser.add_argument("build_directory", type=Path, help="has batchstore and valkey_peer")
     parser.add_argument("--suites", nargs="+", choices=SUITES, default=SUITES)
     parser.add_argument("--old", type=Path, help="another batchstore executable, whose client also runs")
-    parser.add_argument("--seconds", type=float, default=1.5)
+    parser.add_argument("--seconds", type=float, default=1.0)
     parser.add_argument("--row-bytes", type=int, nargs="+", default=[512, 4096], help="of `rate` and `cache`")
+    parser.add_argument("--in-flight", type=int, nargs="+", default=[2, 8], help="of `rate`")
     parser.add_argument("--table-bytes", type=int, default=1 << 30, help="of `cache`")
     parser.add_argument("--rate-servers", type=int, default=15)
     parser.add_argument("--cost-servers", type=int, default=49)

@@ -92,8 +92,8 @@ CallId LookupDispatcher::get_rows(std::span<const TableRows> lookups, const Look
                                   Duration deadline, StatusCallback on_complete) {
   LookupSplit split;
   if (SplitPolicy::is_large_lookup(count_ids(lookups)))
-    split =
-        policy_.choose_split(engine_.loop->get_time(), measure_lookup(engine_.core->get_config(), lookups));
+    split = policy_.choose_split(engine_.loop->get_time(),
+                                 measure_lookup(engine_.core->get_config(), lookups), lookups_.size());
   return get_rows(lookups, options, split, deadline, std::move(on_complete));
 }
 

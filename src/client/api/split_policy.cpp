@@ -54,7 +54,7 @@ uint32_t SplitPolicy::count_huge_lookup_threads(const LookupSize& size) {
       uint64_t{size.read_budget} * size.server_count / kRowsPerThreadSecond, 1, max_thread_count_));
 }
 
-LookupSplit SplitPolicy::choose_split(Duration now, const LookupSize& size) {
+LookupSplit SplitPolicy::choose_split(Duration now, const LookupSize& size, size_t running_count) {
   if (!is_large_lookup(size.id_count)) return {};
   update_thread_count(now);
   const size_t cost = size.output_bytes + size.id_count * kRowOverheadBytes;
@@ -64,7 +64,9 @@ LookupSplit SplitPolicy::choose_split(Duration now, const LookupSize& size) {
   const size_t max_share_count =
       std::min(cost / (kMinShareCostPerServer * std::max<size_t>(size.server_count, 1)),
                size.id_count / std::max(kMinShareIds, kMinShareIdsPerTable * size.table_count));
-  return {thread_count, static_cast<uint32_t>(std::clamp<size_t>(max_share_count, 1, thread_count)), is_huge};
+  // Whole lookups cost less CPU time than shares, if there are enough to occupy the threads.
+  const size_t useful_count = is_huge ? thread_count : (thread_count + running_count) / (running_count + 1);
+  return {thread_count, static_cast<uint32_t>(std::clamp<size_t>(max_share_count, 1, useful_count)), is_huge};
 }
 
 }  // namespace batchstore::client

@@ -40,7 +40,8 @@ class SplitPolicy {
 
   // Returns false if choose_split would leave a lookup of `id_count` ids on the I/O thread in any case.
   static bool is_large_lookup(size_t id_count);
-  LookupSplit choose_split(Duration now, const LookupSize& size);
+  // `running_count` earlier lookups are still on the lookup threads.
+  LookupSplit choose_split(Duration now, const LookupSize& size, size_t running_count = 0);
 
  private:
   void update_thread_count(Duration now);

@@ -37,6 +37,12 @@ TEST_F(SplitPolicyTest, ThreadCountFollowsTheCpuTime) {
   EXPECT_EQ(run_lookups(0.4), LookupSplit{});
 }
 
+TEST_F(SplitPolicyTest, ConcurrentLookupsHaveFewerShares) {
+  run_lookups(100);
+  EXPECT_EQ(policy_.choose_split(now_, kLargeLookup, 1), (LookupSplit{8, 4}));
+  EXPECT_EQ(policy_.choose_split(now_, kLargeLookup, 20), (LookupSplit{8, 1}));
+}
+
 TEST_F(SplitPolicyTest, BusyHostGetsNoThreads) {
   is_host_busy_ = true;
   EXPECT_EQ(run_lookups(100), LookupSplit{});
