@@ -10,6 +10,6 @@ A crash loop alone, even one with a crash on each PREPARE, delayed writes by at 
 **Fix.** The leader adds the last delay of each ended session, until the member's durable index rises. The slowest write then took 1.8 s.
 I rejected counting a member as not joined until its first sync: after a takeover, that would also count the fetches of healthy members from the start of the term.
 
-**Not covered.** With w = 0, a holder that loses only its PREPAREs, and passes probes, still stops writes. I found no real fault that does this.
+**Not covered.** With w = 0, a holder that loses only its PREPAREs, and passes probes, still stopped writes. The [health policy](health-policy.md) evicts it.
 
-**Tests:** `CrashLoop.*` and `CrashLoopOfASkippedHolder.*`.
+**Tests:** `CrashLoop.*`.

@@ -1,4 +1,4 @@
-# Open: a server with a rate-limited link stays primary
+# A server with a rate-limited link stayed primary
 
 **Finder:** an independent tester (a model).
 
@@ -18,4 +18,6 @@ The server is evicted at times, and returns.
 The first is worse than the bug. The second is the one to try next. It was not kept, because these runs did not reproduce the timeout and so show no fix,
 and because it would resend PREPAREs to overloaded holders.
 
-**Test:** `PartialLink.WritesContinueWhileAPrimaryDeliversOnlyProbes` is expected to fail. It stalls the streams instead of limiting their rate.
+**Fix.** The [health policy](health-policy.md) demotes a primary whose PREPAREs wait far longer than the others'.
+
+**Test:** `PartialLink.WritesContinueWhileAPrimaryDeliversOnlyProbes`. It stalls the streams instead of limiting their rate.

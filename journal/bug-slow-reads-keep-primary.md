@@ -6,9 +6,9 @@
 
 **Cause.** A read queue that advances is no stall, so the server stayed primary. Its loads of the old values waited behind the lookups, without a timeout.
 
-**Open.** A fix must tell one slow disk from a group whose disks are all slow, which a server cannot do alone.
+**Fix.** A server cannot tell one slow disk from a group whose disks are all slow. It reports the age of its oldest read, and the leader's [health policy](health-policy.md) compares those.
 
 **Failed attempt.** A load of the primary's own symbol that took longer than `eviction_timeout` was hedged by one coded read. The tester's puts then took 2 s each. With 10 ms per read on all 7 servers,
 one writer's puts were as fast as before. But another independent tester (a model) ran eight writers there, and the hedges made adds and lookups take 3 times as long. The change was reverted.
 
-**Test.** `SlowDisk.APrimaryWithALongReadQueueLoadsItsRowsFromPeers` expects the failure.
+**Test.** `SlowDisk.APrimaryWithALongReadQueueLosesItsPrimaries`.

@@ -37,10 +37,9 @@ void FailureDetector::update_timeout_margin(std::span<const MemberDelay> delays)
     samples.push_back(std::max(peaks.back(), record.stall));
   }
   // A stall that has not ended counts as load only if most members have one.
-  const Duration healthy_delay =
-      std::max(select_delay(std::move(peaks), get_max_failed_count(classes_.get_parameters())),
-               select_delay(samples, delays.size() / 2));
-  timeout_margin_ = compute_timeout_margin(healthy_delay, timing.lag_timeout, timing.eviction_timeout);
+  healthy_delay_ = std::max(select_delay(std::move(peaks), get_max_failed_count(classes_.get_parameters())),
+                            select_delay(samples, delays.size() / 2));
+  timeout_margin_ = compute_timeout_margin(healthy_delay_, timing.lag_timeout, timing.eviction_timeout);
 }
 
 PositionSet FailureDetector::find_silent_domains(std::span<const MemberDelay> delays,

@@ -53,6 +53,8 @@ class FailureDetector {
   // The last detection removed no connected member with a shorter delay. It follows the slowest member that
   // must be healthy, so a load that slows more members than can fail removes none.
   Duration get_min_failure_delay() const { return min_failure_delay_; }
+  // The delay from which the margin follows. Unlike the margin, it has no limit.
+  Duration get_healthy_delay() const { return healthy_delay_; }
   // These two include the current load.
   Duration get_lag_timeout() const { return config_.timing.lag_timeout + timeout_margin_; }
   Duration get_blocking_timeout() const {
@@ -75,6 +77,7 @@ class FailureDetector {
   const RowClasses& classes_;
   const ClusterConfig& config_;
   std::vector<Record> records_;
+  Duration healthy_delay_{};
   Duration timeout_margin_{};
   Duration min_failure_delay_{};
 };

@@ -58,6 +58,7 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   GroupView view = group_.view;
   view.epoch = std::max(view.epoch + 1, input.min_epoch);
   view.drained = drained_;
+  update_out_durations(input.now);
   demote_old_disks(view);
   // Members that have not reported count against the eviction limit. A failed one would become unreachable
   // instead of out, which stops the writes and roll-forwards of its rows.
@@ -76,6 +77,18 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   view.witness_count = group_.quorum.choose_witness_count();
   view.server_witnesses = {};
   return view;
+}
+
+void MembershipPolicy::update_out_durations(Duration now) {
+  const Duration elapsed = now - std::exchange(last_choice_time_, now);
+  for (Position position = 0; position < positions_.size(); ++position) {
+    PositionRecord& record = positions_[position];
+    const MemberState state = group_.view.members[position].state;
+    if (std::exchange(record.state, state) != state) continue;
+    if (state == MemberState::kOut) record.out_duration += elapsed;
+    if (state == MemberState::kInSync) record.out_duration -= elapsed;
+    record.out_duration = std::clamp(record.out_duration, {}, group_.config.timing.replacement_delay);
+  }
 }
 
 void MembershipPolicy::demote_old_disks(GroupView& view) const {
@@ -294,14 +307,13 @@ ServerId MembershipPolicy::choose_spare(const GroupView& view, Position position
 
 void MembershipPolicy::fill_position(GroupView& view, Position position, const MembershipInput& input) {
   Member& member = view.members[position];
-  std::optional<Duration>& out_time = positions_[position].out_time;
-  if (!out_time) out_time = input.now;
+  Duration& out_duration = positions_[position].out_duration;
   if (is_reclaimed(view, position, input)) {
     BATCHSTORE_PROBE("membership.position_reclaimed");
     replace_server(view, position, member.replaced_server);
   } else if (!may_return(member.server, input) || std::ranges::binary_search(drained_, member.server)) {
     const bool is_due = std::ranges::binary_search(drained_, member.server) ||
-                        input.now - *out_time >= group_.config.timing.replacement_delay;
+                        out_duration >= group_.config.timing.replacement_delay;
     // An earlier leader that is not deposed could still count the old server in its quorums.
     if (!is_due || group_.phase != LeaderPhase::kOpen) return;
     const std::vector<ServerId> spares = list_spares(view, input);
@@ -309,8 +321,8 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
     BATCHSTORE_PROBE("membership.spare_assigned");
     replace_server(view, position, choose_spare(view, position, spares));
   }
+  if (member.server != group_.view.members[position].server) out_duration = {};
   member = make_joiner(member, view.epoch);
-  out_time.reset();
 }
 
 void MembershipPolicy::update_lag_flag(Member& member, Position position, const MembershipInput& input) {

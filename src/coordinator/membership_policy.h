@@ -33,7 +33,9 @@ class MembershipPolicy {
 
  private:
   struct PositionRecord {
-    std::optional<Duration> out_time;
+    // The time that its server was out, minus the time in sync since. So brief returns do not reset it.
+    Duration out_duration{};
+    MemberState state = MemberState::kInSync;  // At the last choose_view.
     std::optional<Duration> last_lag_time;
   };
   struct ReturnBackoff {
@@ -42,6 +44,7 @@ class MembershipPolicy {
     bool was_silent = false;
   };
 
+  void update_out_durations(Duration now);
   void demote_old_disks(GroupView& view) const;
   void remove_members(GroupView& view, const MembershipInput& input);
   // Returns the working members that are drained, reclaimed or have a full disk, except those that the group
@@ -72,6 +75,7 @@ class MembershipPolicy {
   std::vector<ServerId> drained_;
   std::vector<PositionRecord> positions_;
   absl::btree_map<ServerId, ReturnBackoff> backoffs_;
+  Duration last_choice_time_ = group_.start_time;
   uint32_t target_skip_limit_ = UINT32_MAX;
 };
 

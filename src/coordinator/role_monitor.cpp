@@ -65,7 +65,7 @@ void RoleMonitor::update_verdicts(std::span<const MemberDelay> members, const Po
   log_verdict(slow_holders - obstructing_, "answers PREPAREs far later than the other holders");
   log_verdict(backlogged - obstructing_, "keeps writes paused, because its disk is slower than the others");
   obstructing_ = slow_holders | backlogged;
-  demoted_ = slow_primaries_ | demote_lagging_members(members, lagging, detector.get_lag_timeout());
+  demoted_ = slow_primaries_ | demote_lagging_members(members, lagging, detector);
 
   avoidance_order_ = replies_.list_slow_peers();
   for (const Position position : slow_primaries_) avoidance_order_.push_back(position);
@@ -167,9 +167,10 @@ PositionSet RoleMonitor::judge_folds(const PositionSet& lagging, Duration now, D
 }
 
 PositionSet RoleMonitor::demote_lagging_members(std::span<const MemberDelay> members,
-                                                const PositionSet& lagging, Duration lag_timeout) {
+                                                const PositionSet& lagging, const FailureDetector& detector) {
   demotion_timeout_ -= demotion_timeout_ / kDemotionTimeoutDecayIntervals;
-  const Duration timeout = std::max(lag_timeout, demotion_timeout_);
+  const Duration timeout = std::max(
+      {detector.get_lag_timeout(), kFailureDelayFactor * detector.get_healthy_delay(), demotion_timeout_});
   PositionSet demoted;
   for (const MemberDelay& member : members) {
     std::optional<Duration>& expired_timeout = records_[member.position].expired_timeout;

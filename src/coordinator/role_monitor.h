@@ -49,7 +49,7 @@ class RoleMonitor {
   // Returns the members whose slow folds pause the writes.
   PositionSet judge_folds(const PositionSet& lagging, Duration now, Duration timeout);
   PositionSet demote_lagging_members(std::span<const MemberDelay> members, const PositionSet& lagging,
-                                     Duration lag_timeout);
+                                     const FailureDetector& detector);
   void log_verdict(const PositionSet& positions, std::string_view symptom) const;
 
   const GroupState& group_;

@@ -118,6 +118,39 @@ TEST_F(ServerHealth, RarePausesOfAllServersCauseFewViews) {
   run_for(1s);
 }
 
+// The pauses grow beyond the limit of the lag timeout.
+TEST_F(ServerHealth, LongPausesOfAllServersCauseFewViews) {
+  start_cluster({.code = "simplex7,simplex7"});
+  Random random(1);
+  const auto pause_each_server = [&](Duration max_pause) {
+    for (ServerNode& server : cluster_->servers) {
+      const Duration start_time = random.draw_duration({}, max_pause);
+      cluster_->world.events.schedule_after(start_time, [&server] { server.pause(); });
+      cluster_->world.events.schedule_after(start_time + random.draw_duration({}, max_pause),
+                                            [&server] { server.resume(); });
+    }
+    run_for(2 * max_pause);
+  };
+  for (Duration pause = 50ms; pause < 3s; pause = pause * 3 / 2) pause_each_server(pause);
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  for (int count = 0; count < 5; ++count) pause_each_server(3s);
+  EXPECT_LE(cluster_->get_view(0).epoch - epoch, 2);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(ServerHealth, ASpareReplacesAServerThatKeepsReturningBriefly) {
+  start_cluster({.spares_per_group = 1, .timing = {.replacement_delay = 10s}});
+  for (int count = 0; count < 10; ++count) {
+    cluster_->servers[0].crash();
+    run_for(4s);
+    cluster_->servers[0].start();
+    run_for(500ms);
+    EXPECT_TRUE(count >= 2 || cluster_->get_view(0).members[0].server == 0);
+  }
+  EXPECT_NE(cluster_->get_view(0).members[0].server, 0);
+  EXPECT_EQ(cluster_->get_view(0).members[0].state, MemberState::kInSync);
+}
+
 TEST_F(ServerHealth, AStarvedServerThatCommitsCanSkipIsOnlyDemoted) {
   start_cluster({.code = "simplex15"});
   start_pauses(0, 0.9, 600ms);
