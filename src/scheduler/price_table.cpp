@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "scheduler/admission_control.h"
+#include "scheduler/bulk_admission.h"
 #include "scheduler/set_selector.h"
 
 namespace batchstore {
@@ -13,7 +14,7 @@ namespace {
 constexpr float kIdleGrowthPerStep = 1.5F;
 
 // A slow position costs more than an idle pair, but is read when tokens are scarce.
-constexpr uint8_t kSlowPenaltySteps = 14;
+constexpr uint32_t kSlowPenaltySteps = 14;
 
 // A step is one quantum in the small lane. Bulk reads wait longer to save a token, since the backlogs differ
 // by more and their lookups are less urgent.
@@ -22,7 +23,7 @@ constexpr uint32_t kBulkStepQuanta = 4;
 }  // namespace
 
 PriceTable::PriceTable(uint32_t position_count, uint32_t quantum_rounds)
-    : quantum_rounds_(quantum_rounds), prices_(position_count), penalties_(position_count) {
+    : quantum_rounds_(quantum_rounds), prices_(position_count), slow_flags_(position_count) {
   busy_curve_[0] = idle_curve_[0] = 1;
   for (uint32_t step = 0; step < kLastStep; ++step) {
     busy_curve_[step + 1] = busy_curve_[step] * kGrowthPerStep;
@@ -32,8 +33,8 @@ PriceTable::PriceTable(uint32_t position_count, uint32_t quantum_rounds)
 }
 
 void PriceTable::set_slow_positions(const PositionSet& slow) {
-  std::ranges::fill(penalties_, 0);
-  for (const Position position : slow) penalties_[position] = kSlowPenaltySteps;
+  std::ranges::fill(slow_flags_, 0);
+  for (const Position position : slow) slow_flags_[position] = 1;
 }
 
 void PriceTable::reprice_positions(std::span<const uint32_t> waits, Lane lane, const PositionSet& down,
@@ -42,6 +43,10 @@ void PriceTable::reprice_positions(std::span<const uint32_t> waits, Lane lane, c
   lane_ = lane;
   deadline_ = deadline;
   step_rounds_ = quantum_rounds_ * (lane == Lane::kSmall ? 1 : kBulkStepQuanta);
+  // A bulk lookup would nearly always include a slow position and wait for it, and an ordinary backlog of its
+  // lane is no scarcity.
+  penalty_rounds_ =
+      kSlowPenaltySteps * step_rounds_ + (lane == Lane::kBulk ? kBulkHorizonQuanta * quantum_rounds_ : 0);
   curve_ = is_idle && lane == Lane::kSmall ? &PriceTable::idle_curve_ : &PriceTable::busy_curve_;
   for (Position position = 0; position < prices_.size(); ++position) update_price(position);
   for (const Position position : down) exclude_position(position);
@@ -60,7 +65,7 @@ void PriceTable::count_affordable_reads(float price_limit, std::span<uint32_t> c
   const auto step_count = static_cast<uint64_t>(std::ranges::upper_bound(curve, price_limit) - curve.begin());
   const uint64_t end = std::min(step_count * step_rounds_, uint64_t{deadline_} + 1);
   for (Position position = 0; position < prices_.size(); ++position) {
-    const uint64_t wait = waits_[position] + uint64_t{penalties_[position]} * step_rounds_;
+    const uint64_t wait = waits_[position] + uint64_t{slow_flags_[position]} * penalty_rounds_;
     counts[position] =
         prices_[position] <= price_limit ? static_cast<uint32_t>(end - std::min(wait, end)) : 0;
   }

@@ -33,7 +33,7 @@ class PriceTable {
     return wait > deadline_ ? kLastResortPrice : (this->*curve_)[std::min(wait / step_rounds_, kLastStep)];
   }
   void update_price(Position position) {
-    prices_[position] = get_price(waits_[position] + penalties_[position] * step_rounds_);
+    prices_[position] = get_price(waits_[position] + slow_flags_[position] * penalty_rounds_);
   }
   // Sets, by position, how many more reads it takes before its price passes `price_limit`.
   void count_affordable_reads(float price_limit, std::span<uint32_t> counts) const;
@@ -58,7 +58,8 @@ class PriceTable {
   uint32_t step_rounds_ = 1;
   std::span<const uint32_t> waits_;
   std::vector<float> prices_;
-  std::vector<uint8_t> penalties_;  // In steps.
+  std::vector<uint8_t> slow_flags_;  // 0 or 1.
+  uint32_t penalty_rounds_ = 0;
   float min_price_ = 0;
   uint32_t deadline_ = 0;
 };

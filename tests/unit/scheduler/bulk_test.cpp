@@ -67,6 +67,21 @@ TEST_P(BulkLaneTest, ManyClientsTakeTurnsAtTheRoofline) {
   EXPECT_LT(result.refusal_count, 2 * 500);
 }
 
+TEST_P(BulkLaneTest, ASlowServerIsNotReadWhileTheBacklogIsBelowTheHorizon) {
+  constexpr Position kSlowPosition = 7;
+  PositionSet slow;
+  slow.insert(kSlowPosition);
+  scheduler_.set_down_positions({}, slow);
+  for (Round backlog = 0; backlog < count_rounds(kBulkHorizonQuanta / 2);) {
+    PlanJob job = draw_bulk_job();
+    scheduler_.plan_round(0, {&job, 1});
+    ASSERT_TRUE(is_admitted(job));
+    EXPECT_TRUE(
+        std::ranges::none_of(job.grants, [](Grant grant) { return grant.position == kSlowPosition; }));
+    backlog = job.wait_rounds;
+  }
+}
+
 TEST_P(BulkLaneTest, DownServersCostOnlyTheirTokensAndTheirRowsSecondReads) {
   constexpr uint32_t kDownCount = 5;
   scheduler_.set_down_positions(scheduler_.draw_positions(kDownCount));

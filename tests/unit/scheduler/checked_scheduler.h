@@ -58,9 +58,9 @@ class CheckedScheduler {
     return job;
   }
 
-  void set_down_positions(const PositionSet& down) {
+  void set_down_positions(const PositionSet& down, const PositionSet& slow = {}) {
     down_ = down;
-    scheduler_.set_down_positions(down);
+    scheduler_.set_down_positions(down, slow);
   }
 
   void plan_round(Round round, std::span<PlanJob> jobs) {
