@@ -239,12 +239,10 @@ def main() -> None:
     options = parse_arguments()
     if options.target == "step":
         compare_steps(options)
-    elif options.target == "disk":
-        compare_tables(options, [import_rows], measure_disk)
+    elif options.target == "memory":
+        compare_tables(options, [import_rows, put_rows], measure_memory)
     else:
-        compare_tables(
-            options, [import_rows, put_rows], measure_tokens if options.target == "tokens" else measure_memory
-        )
+        compare_tables(options, [import_rows], measure_tokens if options.target == "tokens" else measure_disk)
 
 
 if __name__ == "__main__":
