@@ -1,6 +1,8 @@
-"""Lookups whose start takes several turns of the client's event loop."""
+"""Lookups whose start takes several turns of the client's event loop, or that run on lookup threads."""
 
 import contextlib
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -41,3 +43,49 @@ def test_repeats_and_invalid_ids_are_found_in_any_turn(create_table):
     ids[-1] = -1
     with pytest.raises(batchstore.InvalidArgumentError, match="index 69999"):
         table.get(ids)
+
+
+HUGE_ID_COUNT = 2**17 + 1000
+# The first lookups may run before a lookup thread has connected.
+FORK_AND_EXIT_SOURCE = f"""
+import os, pathlib, sys, batchstore, numpy as np
+table = batchstore.connect(sys.argv[1], timeout=120).open_table(sys.argv[2])
+ids = np.arange({HUGE_ID_COUNT}) % 100
+for _ in range(2):
+    assert (table.get(ids)[:, 0] == ids).all()
+assert "batchstore-read\\n" in [path.read_text() for path in pathlib.Path("/proc/self/task").glob("*/comm")]
+future = table.prefetch(ids)
+if (process_id := os.fork()) != 0:
+    assert os.waitpid(process_id, 0)[1] == 0
+    assert (future.result()[:, 0] == ids).all()
+assert (table.get(ids)[:, 0] == ids).all()
+future = table.prefetch(ids)
+"""
+
+
+def create_numbered_table(create_table):
+    table = create_table(rows=100, dim=1)
+    table.put(np.arange(100), np.arange(100).reshape(100, 1))
+    return table
+
+
+def test_a_process_forks_and_exits_during_a_lookup_on_lookup_threads(create_table):
+    table = create_numbered_table(create_table)
+    command = [sys.executable, "-c", FORK_AND_EXIT_SOURCE, table.client.cluster_file, table.name]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=240)
+    assert process.returncode == 0, process.stderr
+
+
+def test_lookup_threads_follow_the_changes_of_a_table(client, create_table):
+    table = create_numbered_table(create_table)
+    ids = np.arange(HUGE_ID_COUNT) % 100
+    snapshot = table.create_snapshot(f"{table.name}-snapshot")
+    assert (table.get(ids)[:, 0] == ids).all()
+    client.enqueue_writes([batchstore.Add(table, np.arange(100), np.ones((100, 1)))])
+    assert (table.get(ids)[:, 0] == ids + 1).all()
+    table.restore_snapshot(snapshot.name)
+    table.resize(200)
+    assert (table.get(2 * ids)[:, 0] == np.where(ids < 50, 2 * ids, 0)).all()
+    client.drop_table(snapshot.name)
+    with pytest.raises(batchstore.NotFoundError):
+        snapshot.get(ids)
