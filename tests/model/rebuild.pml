@@ -18,6 +18,7 @@
 #define SYNC_IMPORTS 5      /* A catch-up ends only once its imported symbols are durable. */
 #define LOSE_SHARED 6       /* An import, too, ends a snapshot's sharing of a symbol from after its cut. */
 #define CATCH_UP_AGAIN 7    /* A server that gets its position back catches up, whatever its store says. */
+#define DISCARD_AHEAD 8     /* Stable deltas are discarded only before the comparison or the transfer. */
 
 #ifndef WRITES
 #define WRITES 3
@@ -133,6 +134,10 @@ active proctype server() {
       has_position && REQUIRE(BLOCK_DECODES, read_index == NO_TRANSFER) ->
       write_symbol(commit_index);
       needs_decode = false
+    }
+  :: d_step {
+      symbol == ABSENT && !has_caught_up && REQUIRE(DISCARD_AHEAD, !is_compared && read_index == NO_TRANSFER) ->
+      deltas = deltas & ~VERSIONS_THROUGH(stable_index)
     }
   :: d_step { durable_symbol = symbol }
   :: d_step {

@@ -27,6 +27,7 @@ CatchUp::CatchUp(const ServerContext& context, Replica& replica, DigestCompariso
       peer_copies_(context, comparison, repairs, peer_reader, [this] { timer_->set_deadline({}); }),
       durable_epoch_(context.state.get_caught_up_epoch()) {
   repairer.on_progress = [this] { handle_repair_progress(); };
+  repairs.is_ahead_of_rebuild = [this](StripeKey stripe) { return is_ahead_of_rebuild(stripe); };
   transfers.on_progress = [this] { timer_->set_deadline({}); };
 }
 
@@ -102,6 +103,21 @@ bool CatchUp::advance_table(const TableEntry& table) {
     list_buckets(table);
   }
   return false;
+}
+
+// A comparison that is running may have missed the stripe's commits, and its extent is not known yet.
+bool CatchUp::is_ahead_of_rebuild(StripeKey stripe) const {
+  const TableEntry* table = scan_ ? context_.state.get_tables().find_visible_table(stripe.table) : nullptr;
+  if (table == nullptr || repairs_.is_repairing(stripe)) return false;
+  const uint64_t bucket = stripe.stripe / table->placement.get_bucket_stripes();
+  const auto remaining_tables = std::span(scan_->tables).subspan(scan_->table_index);
+  const bool is_listing =
+      comparison_.is_running() && scan_->listed_buckets.empty() && scan_->differing_buckets.empty();
+  const bool is_unlisted =
+      std::ranges::binary_search(remaining_tables, stripe.table) &&
+      (stripe.table != remaining_tables.front() || (bucket >= scan_->next_bucket && !is_listing));
+  return (is_unlisted || repairs_.awaits_transfer(stripe)) &&
+         replica_.get_store().get_bucket_content(stripe.table, bucket).present.empty();
 }
 
 bool CatchUp::has_repair_backlog() const {

@@ -47,6 +47,7 @@ class CatchUp {
   };
 
   void begin_scan();
+  bool is_ahead_of_rebuild(StripeKey stripe) const;
   // Leaves out snapshots, whose repairs keep growing until the scan has passed their tables.
   bool has_repair_backlog() const;
   // Returns whether the table has been compared. Otherwise it starts the next comparison, if one is due.

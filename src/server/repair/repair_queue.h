@@ -69,6 +69,9 @@ class RepairQueue {
 
   std::function<void()> on_request;
   std::function<bool(StripeKey)> is_queued_for_transfer;
+  // Returns whether the stripe's bucket is empty, and a transfer that starts later will fill it. A fold would
+  // keep that transfer from importing the bucket.
+  std::function<bool(StripeKey)> is_ahead_of_rebuild;
 
  private:
   struct TableRepairs {

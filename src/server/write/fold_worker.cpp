@@ -98,6 +98,12 @@ void FoldWorker::start_fold_group(std::span<const StripeKey> stripes) {
   prefetch_stripes(stripes, DeltaLedger::kEverySlot);
   absl::InlinedVector<std::pair<const TableEntry*, StripeKey>, kMaxActiveRewrites> prepared;
   for (const StripeKey stripe : std::views::reverse(stripes)) {
+    if (repairs_.is_ahead_of_rebuild(stripe)) {
+      BATCHSTORE_PROBE("catch_up.fold_left_to_transfer");
+      discard_stable_deltas(*context_.state.get_tables().find_table(stripe.table), stripe, {});
+      finish_fold(stripe, /*has_folded=*/true);
+      continue;
+    }
     const TableEntry* table =
         is_replicated() ? context_.state.get_tables().find_visible_table(stripe.table) : nullptr;
     if (table != nullptr && replica_.get_store().prepare_write(stripe.table, stripe.stripe)) {

@@ -146,6 +146,24 @@ TEST_P(Rebuild, KeepsAWriteThatBecomesStableDuringItsTransfer) {
   EXPECT_THAT(read_values(source_), Each(1));
 }
 
+TEST_P(Rebuild, ImportsACreatedTableThatIsWrittenMeanwhile) {
+  start_cluster({.code = GetParam(), .layout_server_count = is_replicated() ? 3U : 7U, .read_budget = 500});
+  create_source({.row_count = is_replicated() ? 14'000U : 42'000U, .dimension = 4});
+  for (int64_t id = 0; id < std::ssize(ids_); id += 1000)
+    ASSERT_EQ(put_value(make_id_range(id, 1000), 1), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(10 * kCallTimeout));
+  erase_server();
+  get_server().start();
+  run_for(1s);
+  std::vector<int64_t> written_ids;
+  for (int64_t id = 0; id < std::ssize(ids_); id += 47) written_ids.push_back(id);
+  ASSERT_EQ(put_value(written_ids, 2), ErrorCode::kOk);
+  finish_rebuild_and_crash_peers();
+  EXPECT_GT(get_probe_count("transfer.symbols_imported"), 2 * get_probe_count("transfer.symbols_logged"));
+  ids_ = written_ids;
+  EXPECT_THAT(read_values(source_), Each(2));
+}
+
 TEST_P(Rebuild, TransfersTheSymbolsOfASnapshot) {
   start_with_import(6000);
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
