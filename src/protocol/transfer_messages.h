@@ -40,9 +40,10 @@ struct TransferReply {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;          // kOk or kUnavailable.
   CommitIndex newest_index = 0;             // No symbol contains a later commit.
+  Duration token_delay{};                   // From the request's arrival to its last token.
   std::vector<TransferredStripes> buckets;  // One for each requested bucket.
   Bytes symbols;                            // In the stored form, and in the order of the request.
-  BATCHSTORE_FIELDS(request_id, code, newest_index, buckets, symbols)
+  BATCHSTORE_FIELDS(request_id, code, newest_index, token_delay, buckets, symbols)
 };
 
 }  // namespace batchstore

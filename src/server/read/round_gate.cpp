@@ -18,6 +18,7 @@ constexpr uint32_t kUrgentReserveQuanta = 16;
 // Guaranteed maintenance reserves at most this fraction of the rounds of a heartbeat interval.
 constexpr int64_t kGuaranteedShareDivisor = 4;
 constexpr uint32_t kMaxReportedLagQuanta = 512;
+constexpr size_t kOvertakersPerTransferToken = kTransferShareDivisor - 1;
 constexpr size_t kOvertakersPerBulkRead = kBulkShareDivisor - 1;
 
 uint64_t count_window_rounds(const ReadBudget& budget) {
@@ -138,6 +139,10 @@ void RoundGate::pass_reads(ReadRun& run, size_t count, Duration now) {
   bucket_.spend_tokens(now, count);
   status_.symbols_served += count;
   urgent_credit_ = std::min<size_t>(urgent_credit_ + count, budget_.token_burst);
+  transfer_overtaker_count_ = transfer_waiters_.empty()
+                                  ? 0
+                                  : std::min<size_t>(transfer_overtaker_count_ + count,
+                                                     2 * budget_.token_burst + kOvertakersPerTransferToken);
   if (run.lane == Lane::kBulk) {
     overtaker_count_ -= std::min(overtaker_count_, kOvertakersPerBulkRead * count);
   } else if (!get_queue(Lane::kBulk).empty()) {
@@ -171,7 +176,7 @@ void RoundGate::submit_run(ReadRun& run) {
   }
   get_queue(run.lane).emplace(run.reads.front().round, &run);
   queued_read_count_ += read_count;
-  wake_at(get_wake_time(*select_run()));
+  wake_at(is_transfer_overdue() ? bucket_.get_token_time(1) : get_wake_time(*select_run()));
 }
 
 Admission RoundGate::admit_hedge(Epoch term, StripeKey stripe) {
@@ -285,7 +290,10 @@ std::deque<RoundGate::Maintenance>& RoundGate::select_background_waiters() {
 }
 
 void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
-  if (&waiters == &transfer_waiters_) last_transfer_time_ = now;
+  if (&waiters == &transfer_waiters_) {
+    last_transfer_time_ = now;
+    transfer_overtaker_count_ -= std::min(transfer_overtaker_count_, kOvertakersPerTransferToken);
+  }
   Maintenance& first = waiters.front();
   do {
     spend_maintenance_token(first.stripe, round, now);
@@ -306,6 +314,12 @@ void RoundGate::use_reserved_round(Duration now) {
   }
 }
 
+// A server that lags keeps its reserved rounds as spare ones, and under full load it always does.
+bool RoundGate::is_transfer_overdue() const {
+  return !transfer_waiters_.empty() && transfer_overtaker_count_ >= kOvertakersPerTransferToken &&
+         has_spare_rounds(count_rounds(kUrgentReserveQuanta));
+}
+
 Duration RoundGate::run_next_waiter(Duration now) {
   ReadRun* const run = select_run();
   if (run != nullptr && is_expired(*run, now)) {
@@ -320,6 +334,9 @@ Duration RoundGate::run_next_waiter(Duration now) {
   if (is_due(!urgent_waiters_.empty() && has_spare_rounds(0) && (run == nullptr || urgent_credit_ != 0),
              bucket_.get_token_time(1))) {
     run_maintenance(urgent_waiters_, take_spare_round(), now);
+  } else if (is_due(is_transfer_overdue(), bucket_.get_token_time(1))) {
+    BATCHSTORE_PROBE("gate.transfer_overdue");
+    run_maintenance(transfer_waiters_, take_spare_round(), now);
   } else if (const auto reserved = reserved_rounds_.begin();
              reserved != reserved_rounds_.end() &&
              is_due(run == nullptr || *reserved < run->reads[run->finished_count].round,

@@ -94,6 +94,7 @@ class RoundGate {
 
   bool is_expired(const ReadRun& run, Duration now) const;
   bool is_bulk_lane_overdue() const;
+  bool is_transfer_overdue() const;
   // Returns the run that gets the next tokens, or null.
   ReadRun* select_run();
   // Returns the most reads of `run` that may pass before another lane's.
@@ -146,6 +147,8 @@ class RoundGate {
   std::deque<Maintenance> background_waiters_;
   std::deque<Maintenance> transfer_waiters_;
   bool is_transfer_turn_ = false;
+  // The reads that have passed a waiting transfer, less kTransferShareDivisor - 1 for each of its tokens.
+  size_t transfer_overtaker_count_ = 0;
   Duration last_transfer_time_ = Duration::min();  // Of the last token for a transfer.
 };
 

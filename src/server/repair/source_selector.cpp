@@ -73,12 +73,14 @@ void SourceSelector::release_sources(const PositionSet& sources) {
   for (const Position position : sources) --sources_[position].transfer_count;
 }
 
-// A longer queue on this server's link would make it lag. It would also let the sources of a set fold
-// different commits.
-void SourceSelector::record_reply(Position position, size_t symbol_count, Duration latency) {
+// A longer queue on this server's link would make it lag. The queue for tokens must span several heartbeats,
+// which bring them, but a long one would let the sources of a set fold different commits.
+void SourceSelector::record_reply(Position position, size_t symbol_count, Duration latency,
+                                  Duration token_delay) {
   Source& source = sources_[position];
   source.min_latency = std::min(source.min_latency, latency);
-  const bool was_queued = latency - source.min_latency > context_.get_timing().lag_timeout / 2;
+  const bool was_queued = latency - source.min_latency > context_.get_timing().lag_timeout / 2 ||
+                          token_delay > context_.get_timing().get_blocking_timeout();
   source.symbol_limit = was_queued ? std::clamp<size_t>(symbol_count * 3 / 4, 1, source.symbol_limit)
                                    : std::max(source.symbol_limit, symbol_count * 3 / 2 + 1);
 }

@@ -20,7 +20,8 @@ class SourceSelector {
   // These bracket a transfer.
   void acquire_sources(const PositionSet& sources);
   void release_sources(const PositionSet& sources);
-  void record_reply(Position position, size_t symbol_count, Duration latency);
+  // `latency` is without `token_delay`.
+  void record_reply(Position position, size_t symbol_count, Duration latency, Duration token_delay);
   void record_refusal(Position position);
   void record_timeout(Position position);
 

@@ -12,6 +12,8 @@ constexpr size_t kTargetTransferBytes = kMaxTransferBytes / 4;
 constexpr size_t kMaxActiveBytes = size_t{16} << 20U;
 // With replicas, the first waiting buckets may all have busy sources.
 constexpr size_t kMaxSkippedBuckets = 64;
+// Sources that lack CPU time deliver less than their reserved share.
+constexpr double kDeliveredShare = 0.8;
 constexpr Duration kWriteBufferPollInterval = std::chrono::milliseconds(2);
 
 // Removes the `count` lowest members of `stripes`, and returns them.
@@ -266,7 +268,8 @@ bool TransferQueue::handle_reply(Position source, const TransferReply& reply) {
   }
   if (reply.symbols.size() != sent_count * table->symbol_bytes) return false;
 
-  selector_.record_reply(source, transfer.symbol_count, context_.get_time() - transfer.start_time);
+  selector_.record_reply(source, transfer.symbol_count,
+                         context_.get_time() - transfer.start_time - reply.token_delay, reply.token_delay);
   repairer_.raise_newest_read_index(reply.newest_index);
   transfer.awaited_sources.erase(source);
   ReceivedReply& received =
@@ -328,7 +331,7 @@ double TransferQueue::compute_guaranteed_rate() const {
     if (!layout.get_parameters().is_replicated) break;
   }
   const size_t member_count = context_.state.get_view().get_positions(MemberState::kCatchingUp).size();
-  return static_cast<double>(set_count) * context_.environment.config.read_budget /
+  return kDeliveredShare * static_cast<double>(set_count) * context_.environment.config.read_budget /
          static_cast<double>(kTransferShareDivisor * std::max<size_t>(member_count, 1));
 }
 

@@ -88,6 +88,7 @@ void TransferSource::start_next_transfer() {
     gate_.request_transfer_tokens({transfer->request.table, transfer->stripes.front()},
                                   transfer->stripes.size(), [this, transfer] {
                                     awaits_tokens_ = false;
+                                    transfer->token_delay = context_.get_time() - transfer->arrival_time;
                                     start_reads(transfer);
                                     start_next_transfer();
                                   });
@@ -216,6 +217,7 @@ void TransferSource::finish_reads(TransferIterator transfer, size_t count) {
   if (!transfer->buckets.empty() && find_served_table(transfer->request) != nullptr) {
     reply = {.request_id = reply.request_id,
              .newest_index = std::max(context_.state.get_applied_index(), repairer_.get_newest_read_index()),
+             .token_delay = transfer->token_delay,
              .buckets = std::move(transfer->buckets),
              .symbols = transfer->symbols};
   }

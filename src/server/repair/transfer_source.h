@@ -27,6 +27,7 @@ class TransferSource {
     ConnectionId connection = 0;
     TransferRequest request;
     Duration arrival_time{};
+    Duration token_delay{};
     std::vector<TransferredStripes> buckets;
     std::vector<StripeId> stripes;  // Those of `symbols`.
     Buffer symbols;

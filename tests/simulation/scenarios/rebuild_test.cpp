@@ -125,12 +125,34 @@ TEST_P(Rebuild, EndsWithinItsReportedBoundWhileLookupsUseTheWholeBudget) {
   const ServerStatus status = get_server().get_status();
   ASSERT_THAT(status.catch_up_percent, testing::AllOf(testing::Gt(0), testing::Lt(75)));
   const uint64_t set_count = is_replicated() ? 2 : 3;
-  ASSERT_LE(status.max_catch_up_seconds, 8 * symbol_count_ / (set_count * 1000) + 1);
+  ASSERT_LE(status.max_catch_up_seconds, 10 * symbol_count_ / (set_count * 1000) + 1);
   const uint64_t served_count = sum_peer_counters(&ServerStatus::symbols_served);
   run_lookups_for(std::chrono::seconds(status.max_catch_up_seconds) + 500ms);
   EXPECT_TRUE(is_in_sync());
   EXPECT_GT(sum_peer_counters(&ServerStatus::symbols_served) - served_count,
             status.max_catch_up_seconds * 750 * (cluster_->servers.size() - 1));
+}
+
+TEST_P(Rebuild, KeepsItsShareAtSourcesThatLagBehindTheirRounds) {
+  start_with_import(30'000, /*read_budget=*/2000);
+  erase_server();
+  const auto run_with_pauses = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 40ms) {
+      for (ServerId id = 1; id < cluster_->servers.size(); ++id) cluster_->servers[id].pause();
+      run_lookups_for(10ms);
+      for (ServerId id = 1; id < cluster_->servers.size(); ++id) cluster_->servers[id].resume();
+      run_lookups_for(30ms);
+    }
+  };
+  run_with_pauses(2s);
+  get_server().start();
+  run_with_pauses(2s);
+  const uint64_t repaired_count = get_server().get_status().symbols_repaired;
+  const uint64_t served_count = sum_peer_counters(&ServerStatus::symbols_served);
+  run_with_pauses(3s);
+  const uint64_t token_count =
+      (get_server().get_status().symbols_repaired - repaired_count) * (is_replicated() ? 1 : 2);
+  EXPECT_GT(token_count, (sum_peer_counters(&ServerStatus::symbols_served) - served_count) / 8);
 }
 
 TEST_P(Rebuild, KeepsAWriteThatBecomesStableDuringItsTransfer) {
