@@ -16,3 +16,6 @@ Seed 1100003056 at 2be01cb7 reaches this limit: with a read budget of 500, a pas
 
 **Test.** `RepairBacklog.QueuedRestoresOfOneSnapshotShareTheirCopying`.
 Seed 1210004466 at efe5e899 has the same symptom and budget. Its last 25 s had no restore, so it may have another cause.
+
+**Later fix.** Peers now answer digests during a restore, with a random value for each stripe of which the snapshot has its own symbol. The [transfer](rebuild-transfers.md) reads those through the restore.
+`RepeatedRestores.LetAServerCatchUp` passes. The cost is that a server which catches up during a restore transfers all restored stripes.

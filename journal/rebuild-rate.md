@@ -1,5 +1,7 @@
 # The rebuild rate
 
+[Transfers](rebuild-transfers.md) have since replaced the planned decodes that this entry measures, except for repairs.
+
 The target is 4 h for 24 servers of 65 million symbols at 65% load. That is 0.9 symbols per round and server. At two reads each, it takes 22% of the
 other 201 servers' tokens, and at most 35% are idle.
 
