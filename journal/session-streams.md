@@ -70,4 +70,24 @@ A second series had three alternating runs, in which TCP had 0.80, 0.91 and 0.81
 
 **Wrong guess:** that rows should go from the cache straight into the packet, with non-temporal stores for the retained copy. That gave 1.26 to 1.33, and even 1.17 with no retained copy at all.
 The frames' heads still missed the caches, and the bookkeeping per row cost more than the second copy of a whole packet. It was not kept.
-A server that could lend a cached row until its acknowledgement would need no copy; that is untried.
+
+## Pinned rows
+
+The stream now keeps a reference to a cached row of 512 bytes or more, and only the frame's head is copied. The cache counts the pins in the entry's header: its hand skips a pinned entry,
+and a fold gives the row a new one. A row is thus copied once in user space, into its packet, while the next row is prefetched.
+
+49 servers and 16 clients in a closed loop on 4 cores of a busy machine, -O2, 200,000 rows of 2 KiB, not encrypted. Three alternating runs:
+
+| | the servers' µs per row | ratio to the clients' |
+|---|---|---|
+| 96442837, over TCP | 1.72, 1.47, 1.88 | 1.12, 1.08, 1.07 |
+| 3154416e, with the retained copy | 1.88, 1.65, 1.89 | 1.24, 1.20, 1.18 |
+| **Pinned** | 1.74, 1.52, 1.74 | 1.09, 1.15, 1.10 |
+| ... and 64 bytes prefetched at the cache lookup, instead of 576 | 1.75, 1.62, 1.82 | 1.15, 1.12, 1.11 |
+
+**What failed.** The first version owned the cache's memory through a `shared_ptr`, and gained nothing. Its atomic instructions waited for each entry's cache miss in turn, so pins and their release took 15% of the servers' time.
+With a plain count the release takes 5%.
+
+The cache lookup then took 13 to 15%, half of it at the first prefetch of a row, which suggests TLB misses. With the first accesses in a loop of their own, lookup and pin took 9% in one profile. The table precedes that.
+
+**What remains.** The copy takes 12 to 14%. A row that was not cached is still copied twice.

@@ -45,6 +45,8 @@ The runs alternated, and cells list them in order. 96442837 ran on 480 servers o
 The suspect is the [session stream's retained copy](session-streams.md#cleartext-costs-the-servers-more), which was a gain with encryption; these cases have none.
 
 `small-lone` became more expensive after 26291b06, when servers began to read `/proc/stat`. That guess was wrong or incomplete: on 49 lightly loaded servers, those reads are 1.2% of the samples.
+But a busy host is sampled ten times less often than an idle one. One read after a sleep takes 59 µs, so 480 servers at 20 per second take 0.57 cores, or 13 µs per row of a lone client, by calculation.
+A server now reads the file only while many clients send to it, and [pins its cached rows](session-streams.md#pinned-rows) instead of copying them. Neither has been measured on 32 idle cores.
 
 ## Writes against 96442837
 

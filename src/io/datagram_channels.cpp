@@ -37,8 +37,10 @@ absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_
   return absl::OkStatus();
 }
 
-void DatagramChannels::set_polling_period(Duration period) {
+void DatagramChannels::set_polling_period(Duration period, absl::FunctionRef<bool()> should_poll) {
   schedule_.set_period(period, std::chrono::system_clock::now().time_since_epoch() - loop_.get_time());
+  schedule_.set_enabled(period != Duration{} && schedule_.has_many_senders(loop_.get_time()) &&
+                        should_poll());
 }
 
 // Returns null in the improbable case that the channel id is in use.

@@ -79,7 +79,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   uint32_t count_idle_period(ConnectionId id);
 
   // These have the contracts of the Network functions with the same names.
-  void set_polling_period(Duration period);
+  void set_polling_period(Duration period, absl::FunctionRef<bool()> should_poll);
   void prioritize_connection(ConnectionId id);
   size_t get_datagram_capacity(ConnectionId id);
   bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency);

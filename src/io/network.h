@@ -1,6 +1,7 @@
 // Authenticated, ordered, framed connections. TCP and the simulator implement it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <span>
 #include <string>
 
+#include "common/memory_pin.h"
 #include "common/types.h"
 
 namespace batchstore {
@@ -43,6 +45,8 @@ inline constexpr Duration kMaxBatchDeferral = std::chrono::milliseconds(16);
 struct SplitFrame {
   Bytes head;
   Bytes body;
+  // Optional. Protects `body`, so the transport may take it instead of a copy for retransmissions.
+  MemoryPin* body_pin = nullptr;
 
   size_t size() const { return head.size() + body.size(); }
   void copy_to(std::byte* output) const {
@@ -128,8 +132,9 @@ class Network {
     return false;
   }
   // While many clients send datagrams to a listening node, it may leave all but the kControl ones unread for
-  // `period`, which is initially 0. Repeat the call periodically, to follow adjustments of the wall clock.
-  virtual void set_polling_period(Duration /*period*/) {}
+  // `period`, which is initially 0. It does so only if `should_poll` returns true, which is not called with
+  // few clients. Repeat the call periodically.
+  virtual void set_polling_period(Duration /*period*/, absl::FunctionRef<bool()> /*should_poll*/) {}
   // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay, or until
   // datagrams have brought `awaited_frame_count` more frames, which shows that they were only late.
   virtual void suspend_datagrams(ConnectionId /*connection*/, size_t /*awaited_frame_count*/) {}

@@ -19,38 +19,41 @@ class PollingSchedule {
   static constexpr int kWindowPeriodCount = 32;
   static constexpr size_t kMinSenderCount = 24;
 
-  // A `period` of zero disables the ticks, but senders are still counted. `wall_clock_offset` is the wall
-  // clock minus the caller's clock.
+  // `wall_clock_offset` is the wall clock minus the caller's clock.
   void set_period(Duration period, Duration wall_clock_offset) {
     period_ = period;
     wall_clock_offset_ = wall_clock_offset;
-    if (period != Duration{}) window_duration_ = kWindowPeriodCount * period;
   }
+  // Senders are counted even while the ticks are disabled.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // `sender_id` must be uniformly distributed.
   void record_sender(uint64_t sender_id) { senders_.set(sender_id % senders_.size()); }
 
-  // Returns the last tick within `max_delay` from `now` or, without one, the next. Returns nullopt while
-  // ticks are not in use.
-  std::optional<Duration> find_tick(Duration now, Duration max_delay) {
-    if (const Duration elapsed = now - window_start_; elapsed >= window_duration_) {
-      had_many_senders_ = has_many_senders() && elapsed < 2 * window_duration_;
+  bool has_many_senders(Duration now) {
+    const Duration window_duration = kWindowPeriodCount * period_;
+    if (const Duration elapsed = now - window_start_; elapsed >= window_duration) {
+      had_many_senders_ = senders_.count() >= kMinSenderCount && elapsed < 2 * window_duration;
       senders_.reset();
       window_start_ = now;
     }
-    if (period_ == Duration{} || !(had_many_senders_ || has_many_senders())) return std::nullopt;
+    return had_many_senders_ || senders_.count() >= kMinSenderCount;
+  }
+
+  // Returns the last tick within `max_delay` from `now` or, without one, the next. Returns nullopt while
+  // ticks are not in use.
+  std::optional<Duration> find_tick(Duration now, Duration max_delay) {
+    if (!has_many_senders(now) || !is_enabled_ || period_ == Duration{}) return std::nullopt;
     const Duration limit = now + std::max(max_delay, period_);
     return limit - (limit + wall_clock_offset_) % period_;
   }
 
  private:
-  bool has_many_senders() const { return senders_.count() >= kMinSenderCount; }
-
   Duration period_{};
   Duration wall_clock_offset_{};
-  Duration window_duration_{};
   Duration window_start_{};
   std::bitset<256> senders_;
+  bool is_enabled_ = true;
   bool had_many_senders_ = false;  // In the previous window.
 };
 

@@ -89,14 +89,14 @@ SessionStream::SessionStream(SessionStreams& shared, SessionStreamParameters par
                 shared.round_trip_),
       timer_(shared.loop_.create_timer([this] { handle_timeout(); })) {}
 
-std::byte* SessionStream::append_frame(size_t size, FrameHeader flags) {
+std::byte* SessionStream::start_frame(size_t size, size_t head_size, FrameHeader flags) {
   if (!is_open_) return nullptr;
   if (const absl::Status status = check_output_limits(size, get_queued_bytes(), shared_.options_);
       !status.ok()) {
     fail_stream(status);
     return nullptr;
   }
-  std::byte* const frame = protocol_.sender.append_bytes(shared_.pool_, sizeof(FrameHeader) + size);
+  std::byte* const frame = protocol_.sender.append_bytes(shared_.pool_, sizeof(FrameHeader) + head_size);
   wire::encode_into(frame, flags | static_cast<FrameHeader>(size));
   update_memory_bytes();
   schedule_send();
@@ -106,7 +106,13 @@ std::byte* SessionStream::append_frame(size_t size, FrameHeader flags) {
 // A full batch leaves while its bytes are in the CPU's cache, unless other streams wait for the socket.
 void SessionStream::send_frames(std::span<const SplitFrame> frames) {
   for (const SplitFrame& frame : frames) {
-    if (std::byte* const output = append_frame(frame.size())) frame.copy_to(output);
+    if (frame.body_pin == nullptr) {
+      if (std::byte* const output = append_frame(frame.size())) frame.copy_to(output);
+    } else if (std::byte* const output = start_frame(frame.size(), frame.head.size(), 0)) {
+      std::ranges::copy(frame.head, output);
+      protocol_.sender.append_pinned_bytes(frame.body, std::move(*frame.body_pin));
+      update_memory_bytes();
+    }
     for (bool may_send = true; may_send && get_queued_bytes() >= kMaxUdpPayloadBytes;)
       may_send = send_batch();
   }

@@ -80,7 +80,7 @@ class SessionStream {
 
   // These have the contracts of the Network functions with the same names, except that append_frame returns
   // null if the frame is to be discarded.
-  std::byte* append_frame(size_t size, FrameHeader flags = 0);
+  std::byte* append_frame(size_t size, FrameHeader flags = 0) { return start_frame(size, size, flags); }
   void send_frames(std::span<const SplitFrame> frames);
   void probe_peer();
   size_t get_queued_bytes() const { return protocol_.sender.get_unsent_bytes(); }
@@ -100,6 +100,8 @@ class SessionStream {
 
   size_t get_tag_bytes() const { return parameters_.cipher != nullptr ? sizeof(AesGcmTag) : 0; }
   uint32_t get_window_bytes() const;
+  // Like append_frame, but appends only the first `head_size` bytes of the content.
+  std::byte* start_frame(size_t size, size_t head_size, FrameHeader flags);
   void dispatch_frames(Bytes input);
   void schedule_send();
   void set_timer();

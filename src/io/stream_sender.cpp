@@ -57,10 +57,7 @@ size_t StreamSender::write_data(Duration now, StreamHeader& header, std::byte* o
   if (in_flight_bytes_ == get_window_cost(packet->size)) wait_start_time_ = now;
   header.sequence = first_sequence_ + static_cast<uint64_t>(packet - packets_.data());
   header.requests_acknowledgement = has_requested_acknowledgement_;
-  output_.visit_range(packet->offset - first_offset_, packet->size, [&](Bytes piece) {
-    std::memcpy(output, piece.data(), piece.size());
-    output += piece.size();
-  });
+  output_.copy_bytes(packet->offset, {output, packet->size});
   return packet->size;
 }
 
@@ -97,8 +94,7 @@ bool StreamSender::receive_acknowledgement(Duration now, const StreamHeader& hea
       acknowledge_packet(now, packet, header.echoed_counter);
       outstanding_bytes_ -= get_window_cost(packet.size);
     }
-    const uint64_t end_offset = acknowledged.back().offset + acknowledged.back().size;
-    output_.discard_bytes(end_offset - std::exchange(first_offset_, end_offset));
+    output_.discard_until(acknowledged.back().offset + acknowledged.back().size);
     first_sequence_ = header.expected_sequence;
     packets_.erase(packets_.begin(), packets_.begin() + std::ssize(acknowledged));
     first_lost_index_ = 0;

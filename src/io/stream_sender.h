@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "io/output_queue.h"
 #include "io/round_trip_estimator.h"
 #include "io/stream_header.h"
+#include "io/stream_output.h"
 
 namespace batchstore {
 
@@ -21,14 +21,10 @@ class StreamSender {
   // early.
   StreamSender(size_t max_data_bytes, RoundTripEstimator& shared_round_trip);
 
-  // Queues `size` bytes and returns their memory.
-  std::byte* append_bytes(ChunkPool& pool, size_t size) {
-    std::byte* const bytes = output_.append_bytes(pool, size);
-    // The memory was last used before an acknowledgement, so it has left the caches.
-    output_.prefetch_free_space(size);
-    return bytes;
-  }
-  size_t get_unsent_bytes() const { return first_offset_ + output_.size() - next_offset_; }
+  // See StreamOutput.
+  std::byte* append_bytes(ChunkPool& pool, size_t size) { return output_.append_bytes(pool, size); }
+  void append_pinned_bytes(Bytes bytes, MemoryPin pin) { output_.append_pinned_bytes(bytes, std::move(pin)); }
+  size_t get_unsent_bytes() const { return output_.get_end_offset() - next_offset_; }
   // Includes the unacknowledged bytes.
   size_t get_retained_bytes() const { return output_.size(); }
 
@@ -68,8 +64,7 @@ class StreamSender {
   void detect_losses(Duration now);
 
   const size_t max_data_bytes_;
-  OutputQueue output_;
-  uint64_t first_offset_ = 0;    // Of output_ in the stream.
+  StreamOutput output_;
   uint64_t next_offset_ = 0;     // Of the first unsent byte.
   std::vector<Packet> packets_;  // From the first unacknowledged one on.
   uint64_t first_sequence_ = 1;  // Of packets_.

@@ -140,7 +140,9 @@ class TcpNetwork final : public Network {
                                      : lazy_connections_.try_send_datagram(id, frames, urgency);
   }
 
-  void set_polling_period(Duration period) override { channels_.set_polling_period(period); }
+  void set_polling_period(Duration period, absl::FunctionRef<bool()> should_poll) override {
+    channels_.set_polling_period(period, should_poll);
+  }
 
   void suspend_datagrams(ConnectionId id, size_t awaited_frame_count) override {
     channels_.suspend_datagrams(id, awaited_frame_count);

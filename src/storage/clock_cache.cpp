@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "common/bytes.h"
 #include "common/check.h"
 #include "common/errors.h"
 
@@ -16,8 +15,17 @@ constexpr uint64_t kEntryAlignment = 64;
 constexpr uint64_t kMinEntryBytes = 256;  // Bounds the size of the hash map relative to the arena.
 constexpr uint64_t kMinEntryCount = 4;    // One insertion must not evict the whole cache.
 constexpr uint32_t kMaxUseCount = 3;
-constexpr uint32_t kPrefetchedBytes = 576;  // Beyond these, the hardware prefetcher keeps up with a copy.
-constexpr size_t kMaxSkippedEntries = 32;   // Per insertion.
+constexpr size_t kMaxSkippedEntries = 32;  // Per insertion.
+
+class ArenaMapping final : public PinnableMemory {
+ public:
+  ArenaMapping(std::byte* address, size_t size) : address_(address), size_(size) {}
+  ~ArenaMapping() override { ::munmap(address_, size_); }
+
+ private:
+  std::byte* address_;
+  size_t size_;
+};
 
 }  // namespace
 
@@ -33,19 +41,17 @@ absl::StatusOr<ClockCache> ClockCache::create(uint64_t capacity_bytes) {
   return ClockCache(static_cast<std::byte*>(arena), size);
 }
 
-ClockCache::ClockCache(std::byte* arena, uint64_t capacity_bytes) : arena_(arena, {capacity_bytes}) {
+ClockCache::ClockCache(std::byte* arena, uint64_t capacity_bytes)
+    : mapping_(new ArenaMapping(arena, capacity_bytes)), arena_(arena), capacity_bytes_(capacity_bytes) {
   static_assert(sizeof(Header) <= kEntryAlignment);
   mark_free(0, capacity_bytes);
 }
-
-void ClockCache::Unmapper::operator()(std::byte* address) const { ::munmap(address, size); }
 
 MutableBytes ClockCache::find_value(TableId table, uint64_t number, bool is_use) {
   const auto found = entries_.find({table, number});
   if (found == entries_.end()) return {};
   Entry& entry = found->second;
   if (is_use && entry.use_count < kMaxUseCount) ++entry.use_count;
-  prefetch_bytes(entry.get_value().first(std::min(entry.value_bytes, kPrefetchedBytes)));
   return entry.get_value();
 }
 
@@ -53,11 +59,11 @@ void ClockCache::insert_value(TableId table, uint64_t number, Bytes value) {
   const uint64_t size =
       std::max((sizeof(Header) + value.size() + kEntryAlignment - 1) / kEntryAlignment * kEntryAlignment,
                kMinEntryBytes);
-  if (size > get_capacity_bytes() / kMinEntryCount || entries_.contains({table, number})) return;
+  if (size > capacity_bytes_ / kMinEntryCount || entries_.contains({table, number})) return;
   for (size_t skip_count = 0; skip_count < kMaxSkippedEntries; ++skip_count) {
     const uint64_t free_bytes = evict_at_hand(size);
     if (free_bytes >= size) {
-      auto* header = new (&get_header(hand_)) Header{{table, number}, size, false};
+      auto* header = new (&get_header(hand_)) Header{{table, number}, size, 0, false};
       const Entry entry{header, static_cast<uint32_t>(value.size())};
       std::memcpy(entry.get_value().data(), value.data(), value.size());
       entries_.emplace(header->key, entry);
@@ -67,12 +73,31 @@ void ClockCache::insert_value(TableId table, uint64_t number, Bytes value) {
     mark_free(hand_, free_bytes);
     advance_hand(free_bytes);
     const Header& header = get_header(hand_);
+    if (header.pin_count != 0) {
+      advance_hand(header.range_bytes);
+      continue;
+    }
     if (header.is_free) continue;
     if (Entry& entry = entries_.at(header.key); entry.use_count > 0) {
       --entry.use_count;
       advance_hand(header.range_bytes);
     }
   }
+}
+
+MemoryPin ClockCache::pin_value(Bytes value) {
+  Header& header = get_header(static_cast<uint64_t>(value.data() - arena_) - sizeof(Header));
+  return {*mapping_, header.pin_count};
+}
+
+void ClockCache::replace_value(TableId table, uint64_t number, Bytes value) {
+  const auto found = entries_.find({table, number});
+  if (found == entries_.end()) return;
+  const Entry entry = found->second;
+  if (entry.header->pin_count == 0)
+    return void(std::memmove(entry.get_value().data(), value.data(), value.size()));
+  erase_value(table, number);
+  insert_value(table, number, value);
 }
 
 void ClockCache::erase_value(TableId table, uint64_t number) {
@@ -87,13 +112,14 @@ void ClockCache::erase_table(TableId table) {
 }
 
 void ClockCache::mark_free(uint64_t offset, uint64_t size) {
-  if (size > 0) new (arena_.get() + offset) Header{.range_bytes = size};
+  if (size > 0) new (arena_ + offset) Header{.range_bytes = size};
 }
 
 uint64_t ClockCache::evict_at_hand(uint64_t size) {
   uint64_t free_bytes = 0;
-  while (free_bytes < size && hand_ + free_bytes < get_capacity_bytes()) {
+  while (free_bytes < size && hand_ + free_bytes < capacity_bytes_) {
     const Header& header = get_header(hand_ + free_bytes);
+    if (header.pin_count != 0) break;
     if (!header.is_free) {
       const auto entry = entries_.find(header.key);
       if (entry->second.use_count > 0) break;

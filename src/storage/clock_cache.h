@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "common/memory_pin.h"
 #include "common/types.h"
 
 namespace batchstore::storage {
@@ -20,11 +21,16 @@ class ClockCache {
   // `number` is a stripe or a bucket.
   // Starts to load what find_value needs into the CPU's cache.
   void prefetch_value(TableId table, uint64_t number) const { entries_.prefetch({table, number}); }
-  // Returns no bytes on a miss. The caller may modify the value until the next insert_value. `is_use`
-  // protects it from eviction for one more sweep.
+  // Returns no bytes on a miss. The caller may modify a value that is never pinned, until the next
+  // insert_value. `is_use` protects it from eviction for one more sweep.
   MutableBytes find_value(TableId table, uint64_t number, bool is_use);
   // Does nothing if the key is cached, `value` is too large, or all eviction candidates are in use.
   void insert_value(TableId table, uint64_t number, Bytes value);
+  // `value` is a result of find_value. Its bytes stay unchanged while the pin exists, even beyond this
+  // cache's lifetime.
+  MemoryPin pin_value(Bytes value);
+  // Does nothing if the key is not cached. `value` has the size of the cached one, and may alias it.
+  void replace_value(TableId table, uint64_t number, Bytes value);
   void erase_value(TableId table, uint64_t number);
   void erase_table(TableId table);
 
@@ -34,6 +40,7 @@ class ClockCache {
   struct Header {
     Key key;
     uint64_t range_bytes = 0;  // The distance to the next header.
+    uint32_t pin_count = 0;    // The hand skips a pinned range, even a free one.
     bool is_free = true;
   };
   struct Entry {
@@ -43,23 +50,18 @@ class ClockCache {
 
     MutableBytes get_value() const { return {reinterpret_cast<std::byte*>(header + 1), value_bytes}; }
   };
-  struct Unmapper {
-    void operator()(std::byte* address) const;
-    size_t size;
-  };
 
   ClockCache(std::byte* arena, uint64_t capacity_bytes);
-  uint64_t get_capacity_bytes() const { return arena_.get_deleter().size; }
-  Header& get_header(uint64_t offset) {
-    return *std::launder(reinterpret_cast<Header*>(arena_.get() + offset));
-  }
+  Header& get_header(uint64_t offset) { return *std::launder(reinterpret_cast<Header*>(arena_ + offset)); }
   void mark_free(uint64_t offset, uint64_t size);
-  void advance_hand(uint64_t size) { hand_ = (hand_ + size) % get_capacity_bytes(); }
+  void advance_hand(uint64_t size) { hand_ = (hand_ + size) % capacity_bytes_; }
   // Evicts unused entries at the hand until `size` bytes are free, and returns the number of free bytes.
   uint64_t evict_at_hand(uint64_t size);
 
   absl::flat_hash_map<Key, Entry> entries_;
-  std::unique_ptr<std::byte, Unmapper> arena_;
+  std::unique_ptr<PinnableMemory, PinnableMemory::Releaser> mapping_;  // Owns arena_.
+  std::byte* arena_;
+  uint64_t capacity_bytes_;
   uint64_t hand_ = 0;
 };
 

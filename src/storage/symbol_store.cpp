@@ -126,6 +126,8 @@ class FileSymbolStore final : public SymbolStore {
     return reader_.find_cached_symbol(index_.resolve_stripe(table, stripe), stripe, mode);
   }
 
+  MemoryPin pin_cached_symbol(Bytes symbol) override { return cache_.pin_value(symbol); }
+
   uint64_t get_failed_read_count() const override { return reads_.get_failed_read_count(); }
 
   void lose_tags(TableId table, uint64_t bucket) override {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/bit_set.h"
+#include "common/memory_pin.h"
 #include "io/runtime.h"
 
 namespace batchstore {
@@ -212,6 +213,8 @@ class SymbolStore {
   // Returns what read_symbol would yield from the symbol cache, or else no bytes. Saves building a callback.
   // The bytes stay valid during further calls of this method.
   virtual Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) = 0;
+  // `symbol` is a result of find_cached_symbol that is still valid. It stays so while the pin exists.
+  virtual MemoryPin pin_cached_symbol(Bytes symbol) = 0;
   // A hint that find_cached_symbol follows. Hints for several symbols let their memory accesses overlap.
   virtual void prefetch_cached_symbol(TableId table, StripeId stripe) const = 0;
   // If this count rises during a read_symbol that yields kCorrupt, the symbol may be intact.

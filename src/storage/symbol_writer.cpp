@@ -79,9 +79,7 @@ bool SymbolWriter::write_symbol(const TableIndex& table, StripeId stripe, uint64
     return false;
   }
   checkpointer_.count_cloned_bytes(table.get_cloned_bytes() - cloned_bytes);
-  if (const MutableBytes cached = cache_.find_value(id, stripe, false); !cached.empty()) {
-    std::memmove(cached.data(), symbol.data(), symbol.size());  // `symbol` may alias the cache.
-  }
+  cache_.replace_value(id, stripe, symbol);
   return true;
 }
 

@@ -1,7 +1,12 @@
 #include "server/read/reply_sender.h"
 
+#include "common/bytes.h"
+
 namespace batchstore {
 namespace {
+
+constexpr size_t kMinPinnedBytes = 512;   // Smaller symbols are copied.
+constexpr size_t kPrefetchedBytes = 576;  // Beyond these, the hardware prefetcher keeps up with a copy.
 
 void encode_reply_head(std::byte* output, uint64_t tag, ReplyCode code, size_t symbol_bytes) {
   wire::encode_into(output, SymbolReply::kType, tag, code, static_cast<uint32_t>(symbol_bytes));
@@ -41,14 +46,28 @@ void ReplySender::add_reply(Destination destination, uint64_t tag, ReplyCode cod
 }
 
 void ReplySender::add_borrowed_reply(Destination destination, uint64_t tag, Bytes symbol) {
-  add_frame(destination, tag, ReplyCode::kOk, symbol.size()).body = symbol;
+  SplitFrame& frame = add_frame(destination, tag, ReplyCode::kOk, symbol.size());
+  frame.body = symbol;
+  if (!destination.is_datagram && symbol.size() >= kMinPinnedBytes)
+    frame.body_pin = &pins_[frames_.size() - 1];
 }
 
 void ReplySender::flush_replies() {
   if (frames_.empty()) return;
+  // In a loop of their own, the first accesses to the symbols overlap.
+  for (const SplitFrame& frame : frames_) {
+    if (frame.body_pin != nullptr) {
+      *frame.body_pin = replica_.get_store().pin_cached_symbol(frame.body);
+    } else {
+      prefetch_bytes(frame.body.first(std::min(frame.body.size(), kPrefetchedBytes)));
+    }
+  }
   if (!destination_.is_datagram ||
       !network_.try_send_datagram(destination_.connection, frames_, Urgency::kImmediate))
     network_.send_frames(destination_.connection, frames_);
+  for (const SplitFrame& frame : frames_) {
+    if (frame.body_pin != nullptr) *frame.body_pin = {};
+  }
   frames_.clear();
   byte_count_ = 0;
   timer_->cancel();

@@ -6,6 +6,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/read_messages.h"
+#include "server/state/replica.h"
 
 namespace batchstore {
 
@@ -18,12 +19,13 @@ class ReplySender {
     bool operator==(const Destination&) const = default;
   };
 
-  ReplySender(Runtime& runtime, Network& network)
-      : network_(network), timer_(runtime.create_timer([this] { flush_replies(); })) {}
+  ReplySender(Runtime& runtime, Network& network, Replica& replica)
+      : network_(network), replica_(replica), timer_(runtime.create_timer([this] { flush_replies(); })) {}
 
   // Copies `symbol`.
   void add_reply(Destination destination, uint64_t tag, ReplyCode code, Bytes symbol);
-  // `symbol` must stay valid until flush_replies, which the caller must call.
+  // `symbol` starts a result of SymbolStore::find_cached_symbol. It must stay valid until flush_replies,
+  // which the caller must call. A stream then pins it until its acknowledgement.
   void add_borrowed_reply(Destination destination, uint64_t tag, Bytes symbol);
   void flush_replies();
 
@@ -34,6 +36,7 @@ class ReplySender {
   SplitFrame& add_frame(Destination destination, uint64_t tag, ReplyCode code, size_t symbol_bytes);
 
   Network& network_;
+  Replica& replica_;
   std::unique_ptr<Timer> timer_;
   Destination destination_;
   size_t byte_count_ = 0;
@@ -41,6 +44,7 @@ class ReplySender {
   std::array<ReplyHead, kMaxFramesPerSend> heads_{};
   absl::InlinedVector<SplitFrame, kMaxFramesPerSend> frames_;
   std::array<Buffer, kMaxFramesPerSend> copied_symbols_;
+  std::array<MemoryPin, kMaxFramesPerSend> pins_;
 };
 
 }  // namespace batchstore

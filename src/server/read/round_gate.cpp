@@ -57,8 +57,8 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time, Round grant_
     while (ReadRun* const run = select_run())
       finish_queued_reads(*run, run->count_waiting_reads(), Admission::kInvalidGrant, {});
   }
-  environment_.network.set_polling_period(
-      budget_.is_limited() && environment_.runtime.is_host_busy() ? get_polling_period(budget_) : Duration{});
+  environment_.network.set_polling_period(budget_.is_limited() ? get_polling_period(budget_) : Duration{},
+                                          [this] { return environment_.runtime.is_host_busy(); });
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
   clock_offset_samples_.push_back(leader_time - environment_.runtime.get_time());
   clock_offset_ = *std::max_element(clock_offset_samples_.begin(), clock_offset_samples_.end());

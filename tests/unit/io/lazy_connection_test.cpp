@@ -80,15 +80,27 @@ TEST_P(LazyConnectionTest, TicketFromAnEarlierProcessSavesTheKeyExchange) {
   EXPECT_GT(get_probe_counter("ticket_opened"), initial_count);
 }
 
+TEST_P(LazyConnectionTest, DoesNotAskWhetherToPollForOneClient) {
+  start_node(make_datagram_only_options());
+  const ConnectionId connection = connect_lazily();
+  int call_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    node_->set_polling_period(milliseconds(4), [&] { return ++call_count != 0; });
+    deliver_datagram(connection);
+  }
+  EXPECT_EQ(call_count, 0);
+}
+
 TEST_P(LazyConnectionTest, DeliversTheDatagramsOfManyClientsDuringAndAfterPolling) {
   start_node(make_datagram_only_options());
-  node_->set_polling_period(milliseconds(4));
   std::vector<ConnectionId> connections(100);
   for (ConnectionId& connection : connections) deliver_datagram(connection = connect_lazily());
   const uint64_t initial_count = get_probe_counter("datagram.tick_scheduled");
-  for (size_t index = 0; get_probe_counter("datagram.tick_scheduled") < initial_count + 10; ++index)
+  for (size_t index = 0; get_probe_counter("datagram.tick_scheduled") < initial_count + 10; ++index) {
+    node_->set_polling_period(milliseconds(4), [] { return true; });
     deliver_datagram(connections[index % connections.size()]);
-  node_->set_polling_period({});
+  }
+  node_->set_polling_period(milliseconds(4), [] { return false; });
   const uint64_t final_count = get_probe_counter("datagram.tick_scheduled");
   for (const ConnectionId connection : connections) deliver_datagram(connection);
   EXPECT_EQ(get_probe_counter("datagram.tick_scheduled"), final_count);

@@ -45,10 +45,10 @@ TEST_F(PollingScheduleTest, TicksBeginWithinAWindow) {
 }
 
 TEST_F(PollingScheduleTest, SendersCountWhileTicksAreDisabled) {
-  schedule_.set_period({}, {});
+  schedule_.set_enabled(false);
   record_senders(kSenderCount);
   EXPECT_EQ(schedule_.find_tick(kWindow, {}), std::nullopt);
-  schedule_.set_period(kPeriod, {});
+  schedule_.set_enabled(true);
   EXPECT_EQ(schedule_.find_tick(kWindow, {}), kWindow + kPeriod);
 }
 

@@ -54,6 +54,21 @@ class StreamWorld {
     send_packets(index);
   }
 
+  // The bytes are released with their pin.
+  void append_pinned_bytes(size_t index, size_t size) {
+    End& end = ends[index];
+    struct Memory final : PinnableMemory {
+      uint32_t pin_count = 0;
+      std::shared_ptr<Buffer> bytes;
+    };
+    const std::unique_ptr<Memory, PinnableMemory::Releaser> memory(new Memory);
+    memory->bytes = std::make_shared<Buffer>(size);
+    for (std::byte& value : *memory->bytes) value = get_content(end.appended_bytes++);
+    end.protocol.sender.append_pinned_bytes(*memory->bytes, {*memory, memory->pin_count});
+    pinned_memory.push_back(memory->bytes);
+    send_packets(index);
+  }
+
   // Returns whether the ends have become idle by then.
   bool run_until(Duration deadline) {
     while (true) {
@@ -73,6 +88,8 @@ class StreamWorld {
   std::deque<End> ends;
   Duration now = seconds(1);
   Duration last_delivery_time{};
+
+  std::vector<std::weak_ptr<void>> pinned_memory;
 
  private:
   struct Arrival {
@@ -138,9 +155,11 @@ TEST(StreamProtocol, DeliversEachByteOnceAndInOrderOnRandomPaths) {
                       seed);
     for (int step = 0; step < 10; ++step) {
       world.append_bytes(random() % 2, 1 + random() % (1 << random() % 17));
+      if (seed % 2 == 1) world.append_pinned_bytes(random() % 2, 1 + random() % (1 << random() % 17));
       world.run_until(world.now + microseconds(random() % (1 << random() % 18)));
     }
     ASSERT_TRUE(world.run_until(world.now + std::chrono::hours(1))) << "seed " << seed;
+    ASSERT_TRUE(std::ranges::all_of(world.pinned_memory, &std::weak_ptr<void>::expired)) << "seed " << seed;
     for (const size_t index : {0, 1}) {
       ASSERT_EQ(world.ends[index].received_bytes, world.ends[index ^ 1].appended_bytes) << "seed " << seed;
       ASSERT_EQ(world.ends[index].protocol.sender.get_retained_bytes(), 0) << "seed " << seed;

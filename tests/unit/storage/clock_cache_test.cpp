@@ -28,6 +28,40 @@ TEST(ClockCacheTest, RefusesACapacityBeyondTheAddressSpace) {
   EXPECT_TRUE(absl::IsFailedPrecondition(ClockCache::create(uint64_t{1} << 62U).status()));
 }
 
+TEST(ClockCacheTest, APinnedSymbolSurvivesItsReplacementEvictionsAndTheCache) {
+  std::optional<ClockCache> cache = ClockCache::create(kCapacityBytes).value();
+  std::vector<std::pair<Bytes, MemoryPin>> pinned_symbols;
+  for (StripeId stripe = 1; stripe <= 3; ++stripe) {
+    cache->insert_value(1, stripe, make_symbol(stripe, 1000));
+    const Bytes symbol = cache->find_value(1, stripe, false);
+    pinned_symbols.emplace_back(symbol, cache->pin_value(symbol));
+  }
+  cache->replace_value(1, 1, make_symbol(100, 1000));
+  EXPECT_EQ(decode_symbol(SymbolState::kPresent, cache->find_value(1, 1, false)), 100);
+  cache->erase_value(1, 2);
+  for (StripeId stripe = 1000; stripe < 2000; ++stripe) {
+    cache->insert_value(1, stripe, make_symbol(stripe, 300 + stripe % 7 * 300));
+    ASSERT_FALSE(cache->find_value(1, stripe, false).empty());
+  }
+  cache.reset();
+  for (size_t index = 0; index < pinned_symbols.size(); ++index)
+    EXPECT_EQ(decode_symbol(SymbolState::kPresent, pinned_symbols[index].first), index + 1);
+}
+
+TEST(ClockCacheTest, ASymbolIsEvictedOnceItsPinsHaveEnded) {
+  ClockCache cache = ClockCache::create(kCapacityBytes).value();
+  const auto is_cached_after_insertions = [&](TableId table) {
+    for (StripeId stripe = 0; stripe < 200; ++stripe) cache.insert_value(table, stripe, make_symbol(1, 1000));
+    return !cache.find_value(1, 0, false).empty();
+  };
+  cache.insert_value(1, 0, make_symbol(1, 1000));
+  MemoryPin pin = cache.pin_value(cache.find_value(1, 0, false));
+  pin = cache.pin_value(cache.find_value(1, 0, false));
+  EXPECT_TRUE(is_cached_after_insertions(2));
+  pin = {};
+  EXPECT_FALSE(is_cached_after_insertions(3));
+}
+
 TEST(ClockCacheTest, SymbolsOfMixedSizesStayIntactAndCurrent) {
   constexpr std::array<size_t, 4> kSymbolBytes = {8, 300, 4240, 15'000};  // Indexed by table.
   ClockCache cache = ClockCache::create(kCapacityBytes).value();
