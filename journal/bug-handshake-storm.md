@@ -47,3 +47,11 @@ TLS still took 22 to 27% of the CPU time, for about five tests per client. A nod
 And nearly every row was requested twice, because its read had expired while it waited for the handshake.
 
 **Tests.** tests/python/test_handshake_backlog.py, `LazyConnectionTest.OpensFewStreamsToANodeThatLacksCpuTime`, `OnlyTheDirectHandshakeEnds.*` and `DatagramRead.IsNotRepeatedWhileMostServersAreInTheirHandshake`.
+
+## First reads expired on their way
+
+With 1,024 clients and 49 servers on one core, a server answered after seconds, but a first read kept the lifetime of a fast path, so the server dropped it. The client also took it for lost as soon as it had waited
+as long as the handshake, although the reply needs another such round trip. A read to a server that has not answered yet now lives as long as its call, and is not late before four times the handshake.
+
+In one run each, datagram reads for 524,288 rows fell from 1,789,258 to 555,667, and hedges from 16,585 to 31. **But 1,019 lookups still failed,** against 1,024, and there were 9 evictions, against 22. The longest phase became the plan:
+the nodes got about a third of the core. The clients' I/O threads took 40%, the load generator's idle polling 15%, and the clients' threads that watch the secret file 5%.

@@ -8,6 +8,9 @@
 namespace batchstore::client {
 namespace {
 
+// A server's first reply needs the handshake and a round trip that is as slow. The rest is a margin.
+constexpr int kStartupFactor = 4;
+
 // A call always has time for a hedge and a retry, however slow earlier reads were.
 Duration get_hedge_delay(const ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
@@ -178,7 +181,9 @@ bool ReadRetrier::is_starting(ReadBatch& batch, Duration latency) const {
     if (read.source.position == batch.get_attempt(read).target->item.position)
       direct_servers.insert(read.source.server);
   }
-  const auto is_in_handshake = [&](ServerId server) { return sender_.get_startup_delay(server) > latency; };
+  const auto is_in_handshake = [&](ServerId server) {
+    return kStartupFactor * sender_.get_startup_delay(server) > latency;
+  };
   const size_t starting_count = std::ranges::count_if(late_servers, is_in_handshake);
   return std::ranges::any_of(direct_servers, is_in_handshake) &&
          starting_count >

@@ -110,8 +110,11 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   const BatchPlan& plan = batch.plan;
   request_.lifetime = batch.get_options().deadline - plan.request_time;
   if (request_.is_datagram) {
-    request_.lifetime = std::min(
-        request_.lifetime, plan.arrival_time - plan.request_time + plan.overtaking_delay + plan.loss_timeout);
+    // Until a server has answered, the loss timeout says nothing about how long a request takes to reach it.
+    if (link.get_startup_delay() == Duration{}) {
+      request_.lifetime = std::min(request_.lifetime, plan.arrival_time - plan.request_time +
+                                                          plan.overtaking_delay + plan.loss_timeout);
+    }
     for (SymbolRead* const read : request_reads_) read->is_datagram = true;
     path.outstanding_count += static_cast<uint32_t>(request_reads_.size());
     const Urgency urgency = batch.get_flow().get_urgency();

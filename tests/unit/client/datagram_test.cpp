@@ -54,10 +54,21 @@ TEST_F(DatagramRead, IsNotRepeatedWhileMostServersAreInTheirHandshake) {
   start_lookup(make_id_range(64), 60s);
   network_.handshake_duration = 1500ms;
   answer_plan(take_message<PlanRequest>());
-  run_for(1400ms);
+  run_for(5900ms);  // The first replies take about as long again as the handshakes.
   EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
   EXPECT_TRUE(network_.take_messages<ReadRequest>().empty());
-  EXPECT_FALSE(take_message<PlanRequest>(1s).message.items.empty());
+  EXPECT_FALSE(take_message<PlanRequest>(2s).message.items.empty());
+}
+
+TEST_F(DatagramRead, ExpiresBeforeItsCallOnlyOnceItsServerHasAnswered) {
+  network_.handshake_duration = 1500ms;
+  for (const bool has_answered : {false, true}) {
+    start_lookup({kRow}, 60s);
+    const std::vector<Sent<ReadRequest>> reads = answer_plan(take_message<PlanRequest>());
+    ASSERT_TRUE(reads.at(0).message.is_datagram);
+    EXPECT_EQ(reads[0].message.lifetime < 1s, has_answered);
+    answer_reads(reads);
+  }
 }
 
 class OnlyTheDirectHandshakeEnds : public DatagramRead {
