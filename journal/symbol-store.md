@@ -147,6 +147,21 @@ sparse file.
 On three real servers the disk is the limit either way, since three loops submit reads: 49, 83 and 58 thousand
 rows/s before, and 43, 66 and 70 after. The server CPU time per symbol fell from 35 to 39 µs to 20 to 23.
 
+### Whole servers, with runs
+
+The target is 100,000 uncached reads/s on one core, or 10 µs each. Three `replica3` servers and their clients shared 4 cores and a disk of a busy VM, at -O2 without a budget. Lookups had 1,024 uniform ids of 100,000 rows of 4 KiB,
+the symbol cache had 1 MB, and a loop evicted the symbol files from the page cache every 50 ms.
+
+| rows | the servers' µs per read | device bytes per read |
+|---|---|---|
+| Imported | 15.6, 16.2, 13.5 | 8,150 to 8,240 |
+| After 87,000 random rewrites, within the slot map | 16.7, 17.3, 13.5 | 8,150 |
+| Imported, 15 later runs | 10.9 to 15.5, median 13.2 | |
+| ... alternating with 8 reads per `io_submit` | 10.0 to 15.2, median 12.8 | |
+
+So the target is missed, at about 75,000 reads per CPU-second. A rewritten row transfers the same two blocks as an imported one. `io_submit` takes 56% of the servers' time, and sending 10%.
+The batches of 8 gained less than the noise, and were not kept.
+
 ### The share at a low hit rate
 
 With a tenth of the data in memory, 11% of the reads used the page cache. They saved 1% of the device reads, and the loop,
