@@ -19,6 +19,7 @@ from batchstore import Add, Delete, Gradient, OptimizerStep, Put
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
 from support.keyed_tables import generate_keys, scan_to_dict
+from support.local_cluster import wait_until
 
 FIRST_SEED = int(os.environ.get("BATCHSTORE_KEYED_SEED", "0"))
 CLIENT_COUNT, OWNED_KEY_COUNT, RACED_KEY_COUNT, MIN_CALL_COUNT = 4, 40, 8, 15
@@ -227,3 +228,22 @@ def test_a_keyed_table_equals_a_dict(new_run: FaultRun, code: str, server_count:
     cluster.check_nodes()
     cluster.run_command("down")
     cluster.check_audit_logs()
+
+
+def test_a_hot_copy_neither_revives_a_key_nor_shows_the_next_one(new_run: FaultRun) -> None:
+    cluster = new_run.cluster
+    cluster.start(8, "simplex7")
+    writer = batchstore.connect(cluster.cluster_file, timeout=120)
+    reader = batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0, deduplicate=False)
+    table, handle = writer.create_table("ads", 1, DIMENSION, key_type="uint64"), reader.open_table("ads")
+    for key in range(1, 9):
+        table.delete(key - 1)
+        table.put(key, [key] * DIMENSION)
+        min_copy_read_count = cluster.sum_group_counters("copy_reads") + 200
+
+        def read_hot_key(key: int = key, min_count: int = min_copy_read_count) -> bool:
+            assert not handle.get(range(key)).any()
+            assert (handle.get([key] * 256) == key).all()
+            return cluster.sum_group_counters("copy_reads") >= min_count
+
+        wait_until(read_hot_key, "hot copies serve the key")
