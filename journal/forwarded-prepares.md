@@ -57,7 +57,8 @@ Uniform bulk puts on 225 servers, on 4 cores of a VM at a load average of 100 to
 | 512 B, 2 writers | 60; 54 | 1.66; 1.62 | 32; 31 | 1.45; 1.45 |
 
 So forwarding saves 40% of the packets, 12% of the CPU time with small rows, and none that is measurable with large ones. The guess was 1.4 to 1.7 times. But a client has only 500 rows of 4 KiB in flight,
-and at 1,000 rows/s a forwarder gets 35 per second. Holding each batch for 250 ms still left 84 to 112 packets. Single-row calls were not measured, since 4 cores do not reach the rate at which they are forwarded.
+and at 1,000 rows/s a forwarder gets 35 per second. Holding each batch for 250 ms still left 84 to 112 packets. Single-row calls are forwarded only at a rate that 4 cores do not reach.
+Forced at 300 and 600 per second, they saved 2 to 6% of the packets and no CPU time, and the write p50 rose from 8 to 25 ms at the lower rate.
 
 | Share of the nodes' samples, forwarded, 4 KiB | |
 |---|---|

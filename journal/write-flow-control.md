@@ -63,3 +63,17 @@ The figures are in ms. The slowest write leaves out the first second, and the re
 
 In the last case about 30,000 lookups failed at a timeout of 2 s. Pacing may add to the write latency whenever lookups saturate the CPUs, as in the last case and after
 a takeover; no run without it was made.
+
+## Open: lookups beside large calls
+
+The pacer spaces only single-row calls. The runs below had 225 servers on 4 cores of a busy VM, lookups of 5,000 rows/s from 2 clients, and uniform puts of 4 KiB rows offered at 900 to 1,200 per second.
+The lookups alone had a p99 of 11 to 17 ms. The experiment gave each primary one row per interval, at its own phase, and was not kept.
+
+| puts | lookup p99, ms |
+|---|---|
+| Not paced | 5,400; 5,800; 7,900 |
+| At most 450 rows/s, about half the capacity | 2,800; 10,700 |
+| At most 225 rows/s | 114 |
+
+**The seconds are spent in the client's own queue.** In the run with 5,800 ms, a plan took 6 ms at the median and the reads 23, with a p99 of 606. The likely cause is that the lookups' window shrinks from a delay of 100 ms, and the
+writes' only from 250 ms and never below 2 MiB, so the lookups always yield first. Pacing alone costs three quarters of the write rate and still misses the bound.

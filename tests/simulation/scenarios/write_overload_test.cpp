@@ -1,4 +1,5 @@
 // More writes than the servers' CPUs can take. That may cost latency, but no throughput and no member.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/scenarios/scenario.h"
@@ -74,6 +75,26 @@ TEST_P(WriteOverload, KeepsTheThroughputAndEveryMember) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RowsPerCall, WriteOverload, ::testing::Values(1, 16));
+
+using SaturatingWrites = WriteOverload;
+
+// Expected to fail: nothing limits large calls to the CPU time that lookups leave.
+TEST_P(SaturatingWrites, DelayNoLookupBeyondItsBound) {
+  constexpr Duration kBound = 100ms;
+  const auto measure_lookup = [&] {
+    const Duration start_time = cluster_->world.events.get_time();
+    read_row(kRow, 1);
+    return cluster_->world.events.get_time() - start_time;
+  };
+  ASSERT_LT(measure_lookup(), kBound);
+  start_call([] {});
+  run_for(100ms);
+  const Duration latency = measure_lookup();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, kBound), "kBound");
+  run_for(kWriteTimeout);
+}
+
+INSTANTIATE_TEST_SUITE_P(RowsPerCall, SaturatingWrites, ::testing::Values(1000));
 
 }  // namespace
 }  // namespace batchstore::simulation
