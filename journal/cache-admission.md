@@ -38,4 +38,5 @@ The price is in tokens per row. A million rows of 512 B and a cache of 32 MB, on
 ## What is left
 
 **At 512 B, a hit costs the client more than a read.** With 256 MiB and 20% hits, it took 0.82 to 1.01 µs per row, against 0.51 to 0.71 without a cache. The rate was 1 to 10% lower, for a fifth fewer tokens.
-The time is in the first access to the bucket and the entry, although both are prefetched. The likely cause is TLB misses, since shared memory has no huge pages. `MADV_COLLAPSE` on a full cache is untried.
+The time is in the first access to the bucket and the entry, although both are prefetched. Half of it is TLB misses: with 39% hits, a private cache on huge pages took 0.71 to 0.75 µs, the shared one 0.87 to 0.94,
+and none 0.52 to 0.65. Linux gives shared memory no huge pages by default. `MADV_COLLAPSE` on a full cache is untried.
