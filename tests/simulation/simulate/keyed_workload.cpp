@@ -237,7 +237,7 @@ void KeyedWorkload::start_snapshot_step(ClientNode& client, Duration timeout, St
                        });
 }
 
-size_t KeyedWorkload::check_stored_rows(ClientNode& client) {
+std::map<uint64_t, uint64_t> KeyedWorkload::check_stored_rows(ClientNode& client) {
   std::vector<int64_t> ids(table_.options.row_count);
   std::iota(ids.begin(), ids.end(), 0);
   const size_t row_bytes = get_stored_row_bytes(table_);
@@ -270,20 +270,24 @@ size_t KeyedWorkload::check_stored_rows(ClientNode& client) {
     if (const auto entry = keys_by_row.extract(row); entry.empty() || entry.mapped() != header.key)
       cluster_.monitor.report_violation(fmt::format("the row of key {} has no entry", header.key));
   }
-  return keys_by_row.size();
+  return keys_by_row;
 }
 
 bool KeyedWorkload::check_keys(ClientNode& client) {
   adopt_entries();
   std::vector<Key*> keys;
   for (Key& key : keys_) keys.push_back(&key);
-  if (check_stored_rows(client) != 0) {
+  if (const auto unused_entries = check_stored_rows(client); !unused_entries.empty()) {
     // No row is that old, so this only frees what interrupted calls have left.
     run_step("an expiry", [&](StatusCallback on_complete) {
       start_write(client, Kind::kDelete, keys, 0, kRecoveryTimeout, std::move(on_complete));
     });
-    if (check_stored_rows(client) != 0)
-      cluster_.monitor.report_violation("an expiry has left an entry without a row");
+    // The swap of a call that has timed out can still commit, and add another such entry.
+    for (const auto& [row, key] : check_stored_rows(client)) {
+      if (unused_entries.contains(row))
+        cluster_.monitor.report_violation(
+            fmt::format("an expiry has left the entry of key {} without a row", key));
+    }
   }
   for (const Kind kind : {Kind::kRead, Kind::kReadState})
     run_step("a read", [&](StatusCallback on_complete) {

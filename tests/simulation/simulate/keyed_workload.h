@@ -42,8 +42,8 @@ class KeyedWorkload {
                      Duration timeout, StatusCallback on_complete);
   void start_snapshot_step(ClientNode& client, Duration timeout, StatusCallback on_complete);
   void adopt_entries();
-  // Returns the number of entries without a row.
-  size_t check_stored_rows(ClientNode& client);
+  // Returns the key of each entry whose row has none, by that row.
+  std::map<uint64_t, uint64_t> check_stored_rows(ClientNode& client);
   void run_step(std::string_view name, absl::FunctionRef<void(StatusCallback)> start);
   Duration get_time() const { return cluster_.world.events.get_time(); }
 
