@@ -28,7 +28,9 @@ bool RepairQueue::is_in_transfer(StripeKey stripe) const {
 }
 
 void RepairQueue::end_transfer(StripeKey first, const StripeSet& stripes) {
-  if ((transferred_stripes_[first] -= stripes).empty()) transferred_stripes_.erase(first);
+  StripeSet& remaining = transferred_stripes_[first];
+  remaining -= stripes;
+  if (remaining.empty()) transferred_stripes_.erase(first);
 }
 
 void RepairQueue::withdraw_repair(StripeKey stripe) {

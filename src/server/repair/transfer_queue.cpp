@@ -9,7 +9,7 @@ namespace {
 
 // Leaves room for the symbols that are written after their bucket was counted.
 constexpr size_t kTargetTransferBytes = kMaxTransferBytes / 4;
-constexpr size_t kMaxActiveBytes = size_t{16} << 20U;
+constexpr size_t kMaxActiveTransferBytes = size_t{16} << 20U;
 // With replicas, the first waiting buckets may all have busy sources.
 constexpr size_t kMaxSkippedBuckets = 64;
 // Sources that lack CPU time deliver less than their reserved share.
@@ -85,7 +85,8 @@ size_t TransferQueue::get_byte_limit() {
     if (!retry_timer_->is_set()) retry_timer_->set_deadline(context_.get_time() + kWriteBufferPollInterval);
     return 0;
   }
-  const size_t max_bytes = std::min<uint64_t>(kMaxActiveBytes, replica_.get_store().get_space().burst_bytes);
+  const size_t max_bytes =
+      std::min<uint64_t>(kMaxActiveTransferBytes, replica_.get_store().get_space().burst_bytes);
   return std::min(kTargetTransferBytes, max_bytes - std::min(max_bytes, active_bytes_));
 }
 
