@@ -159,14 +159,15 @@ TEST_F(ForwardedPrepares, ReportNoHolderAsStalledIfItsForwarderIsSilent) {
 
 TEST_F(ForwardedPrepares, AreSentDirectlyIfTheForwardersLinksFail) {
   start_grid();
-  inspect_prepares([name = get_forwarder().get_name()](const FrameInfo& info, const Prepare& prepare) {
-    return info.source == name && !prepare.reply_ids.empty() ? FrameAction::kReset : FrameAction::kDeliver;
+  inspect_prepares([](const FrameInfo&, const Prepare& prepare) {
+    return prepare.reply_ids.empty() ? FrameAction::kDeliver : FrameAction::kReset;
   });
   const PendingCall write = start_write(WriteKind::kAdd, {kRow, kRow + 1});
   run_for(100ms);
   EXPECT_TRUE(write->has_value());
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
   EXPECT_GT(get_probe_count("forwarder.units_refused"), 0);
+  EXPECT_GT(direct_count_, 0);
   EXPECT_EQ(get_eviction_count(), 0);
 }
 
