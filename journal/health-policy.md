@@ -72,6 +72,20 @@ A load that starts suddenly on all servers has no reference yet either. When eac
 Two timeouts were reset for good. With w = 0, a holder that logged no delta and restarted every 200 ms stopped the writes of its rows; the primaries' reports now evict it, because they do not depend on its session.
 And each brief return reset the replacement delay, so no spare took such a server's position. The time out of the group now accumulates, and only time in sync reduces it.
 
+## Bulk writes on starved cores
+
+The cluster and its clients shared three cores with busy loops, on a machine that ran other work too. The kernel gave each loop as much CPU time as all nodes together. One run each.
+
+| load | loops | before | policy |
+|---|---:|---|---|
+| Eight adds of 60,000 rows on `simplex7`, with a timeout of 180 s | 3; 4 | | 32 s; 61 s, without a view |
+| | 12 | Timed out after 111,636 rows | Timed out after 117,098 rows |
+| 64 bulk writers on 60 `replica3` servers, and a restart of both coordinators. Views that demoted a member | 5 | 39 | 1 and 3 |
+| The time until a get and a put had ended, and the undecided rows | 5 | 6.9 s; 113,625 | 21.5 and 15.0 s; 212,545 and 203,415 |
+
+With 12 loops each server ran 2% of the time, and the adds advanced until their timeout. The restart then missed its timeout of 60 s too, with 254 of 256 rows read; that run preceded the unbounded reference.
+We have not found out why the recoveries with the policy had twice the undecided rows. Fewer views may let more writes be in flight.
+
 ## What stays separate
 
 `FailureDetector` keeps the timeouts of a single overdue heartbeat or sync, which must expire after 100 ms and not after a count of intervals. `PartitionDetector` still chooses the side of a partition.
