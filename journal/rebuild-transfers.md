@@ -2,7 +2,7 @@
 
 ## Problem
 
-A catch-up decoded each symbol through a plan, 16 at a time, and logged it. Without a budget it made 22,000 to 46,000 symbols/s, whatever their size. Under saturating lookups it had
+A catch-up decoded each symbol through a plan, 16 at a time, and logged it. Without a budget it made 22,000 to 90,000 symbols/s. Under saturating lookups it had
 3% of the tokens. A server that returned after the replacement delay stayed a spare, with a whole copy of the position that an empty server was rebuilding.
 
 ## Options
@@ -23,11 +23,14 @@ The earlier figures are single runs. `fio` wrote 2,550 MB/s and `iperf3` sent 2,
 
 | case | before, symbols/s | after, symbols/s | after, MB/s |
 |---|---:|---:|---:|
-| `replica3`, 250,000 rows of 4 KiB | 22,000 | 152,000 to 192,000 | 630 to 800 |
-| `replica3`, 3 million rows of 16 B | | 4.6 to 5.0 million | 300 to 320 |
-| `simplex7`, 110,000 symbols of 4 KiB | 23,000 | 129,000 to 147,000 | 540 to 610 |
-| `replica3`, 500,000 scattered rows of 64 B, logged | 39,000 | 294,000 to 303,000 | 31 |
-| `simplex7` at a budget of 5,000, under saturating lookups | | 1,590 | |
+| `replica3`, 250,000 or 500,000 rows of 4 KiB | 22,000 | 149,000 to 200,000 | 620 to 830 |
+| `replica3`, 12 million rows of 16 B; before, 1 million | 90,000 | 5.6 to 8.0 million | 360 to 510 |
+| `simplex7`, 110,000 symbols of 4 KiB | 23,000 | 95,000 to 147,000 | 400 to 610 |
+| `replica3`, 500,000 scattered rows of 64 B, which are logged | 39,000 | 152,000 to 303,000 | 16 to 31 |
+| `simplex7` at a budget of 5,000, beside `bench --in-flight 8 --workers 8` | 1,280 and 1,820 | 1,590 to 1,660 | |
+
+The last case shows a bound, but no gain. The reserved share is 1,875 symbols/s, and the reported bound assumes 1,500. Its load probably did not use the whole budget on these cores: an earlier measurement of the old
+code under that load had 525. The server's CPU time per GB of 4 KiB rows fell from 3.3 to 0.8 s, and its peers' from 4.3 to 0.6 s.
 
 **The target is missed.** With 4 KiB rows the server's storage thread takes 0.63 s per GB and its protocol thread 0.39 s. Over half of the former is the kernel's allocation of the page cache and its copy, so direct writes would be the next step.
 With 16 B rows the protocol thread takes 96 ns per symbol of 64 stored bytes, of which the row's verification is about a third. Half the disk's speed would need 50 ns.
@@ -35,18 +38,24 @@ With 16 B rows the protocol thread takes 96 ns per symbol of 64 stored bytes, of
 ## What failed
 
 - **Reserved rounds alone guaranteed nothing.** The simulator's rebuild kept its bound under saturating lookups, and a real one made 561 symbols/s instead of 1,875. A real server under full load always lags a little, and a
-  lagging server keeps its reserved rounds as spare ones, which background work gets only while no read waits. The first guess was that the transfers' size had collapsed. With a longer queue for tokens, the next run made 39 symbols/s, on
-  cores with less other load. A transfer now takes a spare round after every seven reads that pass it.
+  lagging server keeps its reserved rounds as spare ones, which background work gets only while no read waits. The first guess was that the transfers' size had collapsed. With a longer queue for tokens, the next run made 39
+  symbols/s. A transfer now takes a spare round after every seven reads that pass it.
 - **A prefix of finished transfers as the end of the compared stripes.** One stalled transfer then kept the server from copying its current symbols to snapshots: 314 pending repairs instead of 14. The queue now answers per stripe.
 - **Transferring every bucket that is empty in the store.** After a crash its symbols can all be retained deltas, and 143 were transferred where 3 differed. Those buckets compare their tags.
 - **Folds ahead of the transfers,** by reasoning: the first one makes a created table's bucket packed, so all its other symbols would be logged. The server discards those deltas instead.
 
 ## A catch-up with nothing to repair
 
-`DeltaLedger::visit_deltas` took an empty sorted list for an outdated one, and scanned an empty hash map's capacity for each bucket. The time is still linear in the buckets that are not empty: each is listed
+`DeltaLedger::visit_deltas` took an empty sorted list for an outdated one, and scanned an empty hash map's capacity for each bucket. With 500,000 scattered rows, the catch-up fell from 3.3 s to between 0.5 and 0.65 s.
+With 2 million hashed ids, the time from the start command to the status was 14.8, 5.2 and 3.7 s, and with consecutive ids 2.3 to 4.1 s. Those runs shared their cores with a simulation, and include the replay of the log.
+The time is still linear in the buckets that are not empty: each is listed
 and compared. Digests of ranges would remove that, but replicas share only some buckets with each peer, so the store would need a digest per range and pattern.
 
 ## A returning server
 
 The view records the replaced server and the epoch of its replacement until the next promotion. A server whose own view is older than that epoch still has its store of that position, and has not had it back. So one
 comparison covers a server that was a spare elsewhere and one that flaps, without a timer or a leader's memory. The exchange takes two views, like a drain and a replacement, and the server catches up like any evicted one.
+
+## Dirty pages of an import
+
+Nothing waited for the writeback that an import started. It now waits once 8 MiB are in progress. Two rebuilds of 1 GB took 1.50 and 1.64 s with that, and 1.46 and 1.55 s without. Its gain on a slow disk has not been measured.
