@@ -85,7 +85,9 @@ void Standby::run_tick() {
   is_leader_suspected_ ? record_outstanding_probes() : load_.decay_peak();
   monitor_metadata_store();
   poll_read_budget();
-  is_leader_suspected_ = is_leader_suspected();
+  // The servers report a short timeout unrequested. A probe of all would itself look like load.
+  const bool probes_all = should_probe_all_servers();
+  is_leader_suspected_ = probes_all || is_leader_overdue();
   Duration interval = timing.heartbeat_interval;
   if (is_leader_suspected_)
     interval =
@@ -96,7 +98,7 @@ void Standby::run_tick() {
     context_.status.metadata_error.clear();
     next_campaign_time_ = {};
   }
-  probe_servers(is_leader_suspected_);
+  probe_servers(probes_all);
   // While calls wait, the reads overlap the confirmation time, so that only the swap follows it.
   if (missing_since_ && !is_campaigning_ && now >= next_campaign_time_ &&
       (get_newest_stamp().term != 0 || is_leader_absence_confirmed()))
@@ -139,15 +141,17 @@ bool Standby::adopt_read_budget(const GroupView& view) {
   return true;
 }
 
-void Standby::record_server_delay(ServerId server, Duration delay) {
-  if (delay <= load_.get_peak()) return;
+bool Standby::is_beside_remote_leader(ServerId server) const {
   const auto get_host = [](const NodeConfig& node) { return get_domain_key(node, DomainLevel::kHost); };
   const DomainKey host = get_host(config_.servers[server]);
+  if (host == get_host(config_.coordinators[context_.environment.index])) return false;
   const uint32_t leader = get_newest_stamp().coordinator;
-  if (leader < config_.coordinators.size() && host == get_host(config_.coordinators[leader]) &&
-      host != get_host(config_.coordinators[context_.environment.index]))
-    return;
-  load_.record_delay(std::min(delay, context_.get_timing().heartbeat_interval));
+  return leader < config_.coordinators.size() && host == get_host(config_.coordinators[leader]);
+}
+
+void Standby::record_server_delay(ServerId server, Duration delay) {
+  if (delay > load_.get_peak() && !is_beside_remote_leader(server))
+    load_.record_delay(std::min(delay, context_.get_timing().heartbeat_interval));
 }
 
 // A server that fell silent together with the leader may wait for the same core.
@@ -227,34 +231,51 @@ Duration Standby::get_confirmation_time() const {
                                                  : timing.heartbeat_interval;
 }
 
-bool Standby::is_leader_overdue() const {
-  const Duration usual_timeout = context_.get_timing().get_takeover_timeout();
-  const auto is_overdue = [&](const LeaderProbeReply& reply) {
-    const TakeoverDelay& declared = reply.leader_stamp.takeover;
-    return declared.is_short(usual_timeout) && reply.leader_silence >= declared.timeout;
-  };
-  return count_replies(is_overdue) >= context_.get_majority() && get_takeover_timeout() < usual_timeout;
+bool Standby::is_overdue(const LeaderProbeReply& reply) const {
+  const TakeoverDelay& declared = reply.leader_stamp.takeover;
+  return declared.is_short(context_.get_timing().get_takeover_timeout()) &&
+         reply.leader_silence >= declared.timeout;
 }
 
-bool Standby::is_leader_suspected() const {
+bool Standby::is_leader_overdue() const {
+  return count_replies([&](const LeaderProbeReply& reply) { return is_overdue(reply); }) >=
+             context_.get_majority() &&
+         get_takeover_timeout() < context_.get_timing().get_takeover_timeout();
+}
+
+// A server that has not reported has heard the leader, or waits for the same core.
+bool Standby::has_short_timeout_expired() const {
+  const std::vector<ServerId>& servers = context_.links.get_servers();
+  // In a small group, a healthy leader is silent for most of each interval.
+  const Duration slice_interval =
+      context_.get_timing().heartbeat_interval / count_heartbeat_slices(servers.size());
+  const Duration silence = get_leader_silence();
+  const auto agrees = [&](ServerId server) {
+    const ServerLink& link = context_.links.get_link(server);
+    const bool has_failed_earlier = !link.has_replied || link.get_silence(context_.get_time()) > silence;
+    return has_failed_earlier || is_overdue(link.probe_reply) || is_beside_remote_leader(server);
+  };
+  return is_leader_overdue() &&
+         silence >= get_takeover_timeout() + std::max(slice_interval - get_confirmation_time(), Duration{}) +
+                        get_campaign_delay() &&
+         std::ranges::all_of(servers, agrees);
+}
+
+bool Standby::should_probe_all_servers() const {
   const Timing& timing = context_.get_timing();
   // The newest sample is up to one interval old.
   const Duration min_silence = std::max(get_takeover_timeout(), timing.get_takeover_timeout()) -
                                timing.get_takeover_timeout() / 2 + timing.heartbeat_interval;
-  return get_leader_silence() > min_silence || is_leader_overdue() ||
+  return get_leader_silence() > min_silence ||
          count_replies([&](const LeaderProbeReply& reply) { return is_successor_requested(reply); }) != 0;
 }
 
 // A leader with a saturated link still reaches some server. One that reaches only a minority reports itself
 // as isolated, which counts as silence.
 bool Standby::is_leader_missing() const {
-  const Timing& timing = context_.get_timing();
-  // In a small group, a healthy leader is silent for most of each interval.
-  const Duration slice_interval =
-      timing.heartbeat_interval / count_heartbeat_slices(context_.links.get_servers().size());
-  const Duration confirmation_time = get_confirmation_time();
-  const Duration timeout = get_takeover_timeout() + std::max(slice_interval - confirmation_time, Duration{}) +
-                           get_campaign_delay();
+  if (has_short_timeout_expired()) return true;
+  const Duration timeout =
+      std::max(get_takeover_timeout(), context_.get_timing().get_takeover_timeout()) + get_campaign_delay();
   const bool is_silent = get_leader_silence() >= timeout;
   const auto is_missing = [&](const LeaderProbeReply& reply) {
     return (is_silent && reply.leader_silence >= timeout) || is_successor_requested(reply);
@@ -322,6 +343,7 @@ void Standby::read_catalog(StoredValue<GroupView> stored) {
       result.Update(context_.catalog.check_descends_from(version, server));
     result.Update(context_.catalog.check_groups_known());
     if (!result.ok()) return abandon_campaign(result);
+    BATCHSTORE_PROBE("standby.view_checked");
     checked_view_ = std::move(stored);
     continue_campaign();
   });

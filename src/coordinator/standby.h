@@ -37,7 +37,9 @@ class Standby {
   void poll_read_budget();
   // Returns whether `view` has a later address revision that differs only in the read budget.
   bool adopt_read_budget(const GroupView& view);
-  // Counts `delay` as evidence of load, unless a failure of the leader's host would explain it.
+  // Returns whether the server fails with the leader's host, and this standby does not.
+  bool is_beside_remote_leader(ServerId server) const;
+  // Counts `delay` as evidence of load.
   void record_server_delay(ServerId server, Duration delay);
   void record_outstanding_probes();
   // Returns whether the server's reply is at most `lease_duration` old.
@@ -58,8 +60,11 @@ class Standby {
   // Returns for how long this process must see that the leader is missing. After a pause of the whole
   // machine, the leader's next heartbeat is on its way.
   Duration get_confirmation_time() const;
+  // Returns whether the short timeout has expired at the server, which reports both that and its end.
+  bool is_overdue(const LeaderProbeReply& reply) const;
   bool is_leader_overdue() const;
-  bool is_leader_suspected() const;
+  bool has_short_timeout_expired() const;
+  bool should_probe_all_servers() const;
   bool is_leader_missing() const;
   void read_view();
   void read_stable_index(StoredValue<GroupView> stored);

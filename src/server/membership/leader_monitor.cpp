@@ -6,13 +6,17 @@ namespace batchstore {
 
 void LeaderMonitor::record_leader_message(ConnectionId connection, const LeaderStamp& stamp) {
   if (stamp.health == LeaderHealth::kIsolated) return;
-  leader_time_ = environment_.runtime.get_time();
+  const Duration usual_timeout = environment_.config.timing.get_takeover_timeout();
+  const Duration now = environment_.runtime.get_time();
+  const bool was_overdue =
+      leader_stamp_.takeover.is_short(usual_timeout) && now - leader_time_ >= leader_stamp_.takeover.timeout;
+  leader_time_ = now;
   leader_connection_ = connection;
   leader_stamp_ = stamp;
   has_leader_closed_ = false;
-  stamp.takeover.is_short(environment_.config.timing.get_takeover_timeout())
-      ? silence_timer_->set_deadline(leader_time_ + stamp.takeover.timeout)
-      : silence_timer_->cancel();
+  stamp.takeover.is_short(usual_timeout) ? silence_timer_->set_deadline(leader_time_ + stamp.takeover.timeout)
+                                         : silence_timer_->cancel();
+  if (was_overdue) notify_standbys();
 }
 
 void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& probe) {

@@ -147,6 +147,20 @@ TEST_P(FastTakeover, IsRevokedByAServerThatPausesWithTheLeader) {
   EXPECT_TRUE(pause_leader_with({&cluster_->servers[2]}, 140ms));
 }
 
+TEST_P(FastTakeover, IsRevokedByAHeartbeatDuringTheConfirmation) {
+  const Epoch term = cluster_->get_view(0).term;
+  const std::string host = leader_->get_name();
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const bool is_held = info.source == host && get_message_type(info.frame) == MessageType::kHeartbeat;
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const uint64_t read_count = get_probe_count("standby.view_checked");
+  wait_until([&] { return get_probe_count("standby.view_checked") != read_count; });
+  cluster_->set_frame_hook(nullptr);
+  run_for(300ms);
+  EXPECT_EQ(cluster_->get_view(0).term, term);
+}
+
 TEST_P(FastTakeover, IsRevokedByAnEarlierPauseOfTheLeader) {
   ASSERT_TRUE(pause_leader_with({}, 55ms));
   ASSERT_TRUE(pause_leader_with({}, 65ms));
