@@ -19,4 +19,6 @@ also says in its first view request that its last connection was silent, which s
 a standby of 0.5.0 takes over without checking its own link. A standby that loses large packets does not replace a leader that cannot reach etcd.
 The loss of only incoming large packets is not detected: servers have no large reply to a probe. It is a known issue.
 
+**Later.** The check of [slow leaders](fast-takeovers.md) has replaced `MtuMonitor`, and covers both directions.
+
 **Tests:** the `LeaderMtu` scenarios.

@@ -6,6 +6,6 @@
 
 **Cause.** The takeover backoff is in memory. A restart resets it, while the standby's rises with each term, to 2.1 s with the default lease. So once the standby has lost one election, the restarted coordinator is always first.
 
-**Open.** No fix was built. A backoff at every start would delay the recovery of a group with one coordinator. The level could instead be stored beside the log stamps, or the servers could report the age of their term.
+**Fix.** The leader declares the backoff in its stamps, so all coordinators apply the same one. The last leader's coordinator waits one takeover timeout longer, unless it is the only one. See [fast takeovers](fast-takeovers.md).
 
-**Test.** `RestartingLeader.IsReplacedByAHealthyStandby` expects the failure: the standby has not led after 20 restarts.
+**Test.** `RestartingLeader.IsReplacedByAHealthyStandby`.
