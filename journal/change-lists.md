@@ -25,6 +25,17 @@ so the cache's hash collisions cost no token any more. A restore used to appear 
   Rewriting the stamp of a validated entry would remove the remaining false misses, at the price of a copy of the row. That is not built.
 - **Only a lookup's first request offers an outdated entry.** Otherwise the leader would tell a retry to wait for its own earlier read.
 
+## Results
+
+Three `replica3` servers, 16 clients with a cache each, 50,000 rows/s in lookups of 64 ids, and 50,000 updates/s, both at Zipf 1.1 over a million rows. Two alternating runs on 4 shared cores:
+
+| | the coordinators' TCP output, MB/s | cache hits |
+|---|---|---|
+| 3154416e | 11.4, 10.1 | 6.8%, 7.0% |
+| With stamps | 3.3, 3.6 | 7.1%, 6.9% |
+
+That output includes the plans and the traffic to the servers. Hits are rare because the hot rows change all the time. Nothing was measured with 512 hosts, or on a leader's planning rate.
+
 ## Costs
 
 Above 4,096 updates/s per group, a takeover empties the caches. A changed row is copied before the leader refuses it. Concurrent lookups of a changed row share a read only if one planner validates them.

@@ -6,7 +6,6 @@ namespace batchstore {
 namespace {
 
 using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 
 // The change that ends at cursor c is of stripe c.
 PlanBatch make_changes(uint64_t first_cursor, uint64_t cursor, uint64_t change_log_id = 1) {
