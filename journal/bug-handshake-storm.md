@@ -55,3 +55,6 @@ as long as the handshake, although the reply needs another such round trip. A re
 
 In one run each, datagram reads for 524,288 rows fell from 1,789,258 to 555,667, and hedges from 16,585 to 31. **But 1,019 lookups still failed,** against 1,024, and there were 9 evictions, against 22. The longest phase became the plan:
 the nodes got about a third of the core. The clients' I/O threads took 40%, the load generator's idle polling 15%, and the clients' threads that watch the secret file 5%.
+
+On 4 cores of a machine with a load average above 500, there is a cliff. 600 clients finished within 2.8 and 5.0 s without that change, and 3.5 and 3.9 s with it. Of 1,024, 997 failed without it, 1,010 to 1,015 with it,
+and 942 at 3154416e. So it does not move the cliff. Beyond it, the clients' I/O threads take 62% of the cores, in timers, checks of late reads and retries, and each row costs 1.6 to 2.5 tokens.
