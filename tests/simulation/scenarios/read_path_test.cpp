@@ -215,8 +215,8 @@ using PlanningTime = Scenario;
 TEST_F(PlanningTime, OnlyARoundThatHasHadPlansDelaysARequest) {
   constexpr Duration kRoundDuration = 50ms;
   start_cluster({.read_budget = 20});
-  run_for(1s);  // Fills the token buckets.
-  read_row(kRow);
+  run_for(1s);                                             // Fills the token buckets.
+  for (int count = 0; count < 3; ++count) read_row(kRow);  // The leader learns that the client is alone.
   Runtime& leader_runtime = cluster_->find_leader(0)->get_process()->get_runtime();
   for (const Duration offset : {1ms, 10ms, 30ms}) {
     const int64_t round = leader_runtime.get_time() / kRoundDuration + 3;
