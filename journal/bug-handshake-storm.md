@@ -58,3 +58,7 @@ the nodes got about a third of the core. The clients' I/O threads took 40%, the 
 
 On 4 cores of a machine with a load average above 500, there is a cliff. 600 clients finished within 2.8 and 5.0 s without that change, and 3.5 and 3.9 s with it. Of 1,024, 997 failed without it, 1,010 to 1,015 with it,
 and 942 at 3154416e. So it does not move the cliff. Beyond it, the clients' I/O threads take 62% of the cores, in timers, checks of late reads and retries, and each row costs 1.6 to 2.5 tokens.
+
+**The cliff came from retries at a fixed rate.** The checks of a retry slowed down only after an unanswered read, not after a disconnection, and a retry's own delay stopped growing at the backoff's limit.
+Both now take a quarter of the time that the call has waited. The two changes were measured only together. 1,024 clients on the 4 cores then finished without a failure, within 5.5 and 5.4 s, and took 9 CPU seconds instead of 85.
+The control run after them failed 1,019 lookups. **2,048 clients still collapse,** with 2,042 failures and one eviction.

@@ -44,7 +44,7 @@ Duration limit_check_delay(Duration delay) { return std::min(delay, kRetryBackof
 // The checks, hedges and retries of a waiting client must become rarer. At any fixed rate, enough clients
 // take all the CPU time of the servers that they wait for.
 Duration get_min_check_delay(const ReadBatch& batch, Duration now) {
-  const bool is_retry = batch.get_retry_state().unanswered_count != 0;
+  const bool is_retry = batch.get_retry_state().retry_count != 0;
   return (now - (is_retry ? batch.get_options().start_time : batch.plan.last_round_time)) / 4;
 }
 
@@ -55,7 +55,10 @@ Duration ReadRetrier::draw_retry_time(const ReadBatch& batch, const RetryState& 
   const Duration now = context_.runtime.get_time();
   if (is_immediate) return now;
   const Backoff backoff{get_hedge_delay(batch), kRetryBackoff.max_delay};
-  return now + backoff.draw_delay(context_.runtime, retry.retry_count - 1);
+  // As in get_min_check_delay.
+  const Duration min_delay =
+      retry.unanswered_count != 0 ? (now - batch.get_options().start_time) / 4 : Duration{};
+  return now + std::max(min_delay, backoff.draw_delay(context_.runtime, retry.retry_count - 1));
 }
 
 void ReadRetrier::delay_plan(ReadBatch& batch, const RetryState& retry, Duration deadline) {

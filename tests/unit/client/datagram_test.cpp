@@ -60,6 +60,26 @@ TEST_F(DatagramRead, IsNotRepeatedWhileMostServersAreInTheirHandshake) {
   EXPECT_FALSE(take_message<PlanRequest>(2s).message.items.empty());
 }
 
+TEST_F(DatagramRead, IsRetriedLessOftenTheLongerItsCallHasWaited) {
+  const Duration start_time = get_time();
+  start_lookup({kRow}, 60s);
+  answer_plan(take_message<PlanRequest>());
+  Duration previous_time = start_time;
+  int late_retry_count = 0;
+  for (; get_time() < start_time + 30s; run_for(1ms)) {
+    for (const auto& request : network_.take_messages<PlanRequest>()) {
+      const Duration waited_time = previous_time - start_time;
+      if (waited_time > 2s) {
+        EXPECT_GT(get_time() - previous_time, waited_time * 2 / 5);
+        ++late_retry_count;
+      }
+      previous_time = get_time();
+      answer_plan(request);
+    }
+  }
+  EXPECT_GT(late_retry_count, 0);
+}
+
 TEST_F(DatagramRead, ExpiresBeforeItsCallOnlyOnceItsServerHasAnswered) {
   network_.handshake_duration = 1500ms;
   for (const bool has_answered : {false, true}) {
