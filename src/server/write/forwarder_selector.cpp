@@ -13,7 +13,8 @@ ForwarderSelector::ForwarderSelector(const ServerContext& context, const Prepare
       links_(links),
       receiver_(receiver),
       column_count_(context.environment.layout->get_parameters().column_count),
-      silence_start_times_(context.environment.layout->get_parameters().position_count, Duration::max()) {}
+      silence_start_times_(context.environment.layout->get_parameters().position_count, Duration::max()),
+      avoidance_end_times_(silence_start_times_.size(), Duration::min()) {}
 
 bool ForwarderSelector::should_forward(size_t holder_count, bool is_lone) {
   const Limits& limits = context_.environment.config.limits;
@@ -44,10 +45,8 @@ PositionSet ForwarderSelector::select_row(const PositionSet& holders, Position f
 
 bool ForwarderSelector::is_usable(Position forwarder, Duration loss_timeout) {
   if (forwarder == context_.state.get_position()) return true;
-  const Duration loss_time = context_.get_time() - loss_timeout;
-  if (silence_start_times_[forwarder] < loss_time - context_.get_timing().get_settle_timeout())
-    record_reply(forwarder);
-  if (silence_start_times_[forwarder] < loss_time) {
+  if (silence_start_times_[forwarder] < context_.get_time() - loss_timeout) avoid_forwarder(forwarder);
+  if (context_.get_time() < avoidance_end_times_[forwarder]) {
     BATCHSTORE_PROBE("primary.silent_forwarder_avoided");
     return false;
   }
@@ -56,6 +55,20 @@ bool ForwarderSelector::is_usable(Position forwarder, Duration loss_timeout) {
 
 void ForwarderSelector::expect_reply(Position forwarder) {
   silence_start_times_[forwarder] = std::min(silence_start_times_[forwarder], context_.get_time());
+}
+
+void ForwarderSelector::record_loss(const PositionSet& lost_holders, const PositionSet& synced_holders) {
+  for (const Position holder : lost_holders) {
+    const Position forwarder = get_forwarder(holder);
+    PositionSet reached_holders = select_row(synced_holders, forwarder);
+    reached_holders.erase(forwarder);
+    if (reached_holders.empty()) avoid_forwarder(forwarder);
+  }
+}
+
+void ForwarderSelector::avoid_forwarder(Position forwarder) {
+  avoidance_end_times_[forwarder] = context_.get_time() + context_.get_timing().get_settle_timeout();
+  silence_start_times_[forwarder] = Duration::max();
 }
 
 }  // namespace batchstore

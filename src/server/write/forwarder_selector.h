@@ -21,13 +21,19 @@ class ForwarderSelector {
   bool is_usable(Position forwarder, Duration loss_timeout);
   void expect_reply(Position forwarder);
   void record_reply(Position forwarder) { silence_start_times_[forwarder] = Duration::max(); }
+  // A unit has timed out at `lost_holders`. Avoids each of their forwarders through which no other holder has
+  // become one of `synced_holders`.
+  void record_loss(const PositionSet& lost_holders, const PositionSet& synced_holders);
 
  private:
+  void avoid_forwarder(Position forwarder);
+
   const ServerContext& context_;
   const PrepareLinks& links_;
   const DeltaReceiver& receiver_;
   const uint32_t column_count_;
   std::vector<Duration> silence_start_times_;  // By position: the first request since its last reply.
+  std::vector<Duration> avoidance_end_times_;  // By position.
   Duration sample_time_{};
   uint64_t sampled_delta_count_ = 0;
   bool has_high_rate_ = false;

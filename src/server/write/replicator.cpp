@@ -159,16 +159,12 @@ void Replicator::send_datagrams(Unit& unit) {
 
 void Replicator::assign_forwarders(Unit& unit, absl::btree_map<Position, Prepare>& requests) {
   const bool is_datagram = unit.is_lone && can_lose_datagram(unit);
-  // The streams report all failures but a silent one, and a saturated group answers a large call late.
-  const Timing& timing = context_.get_timing();
-  unit.forwarding_timeout =
-      is_datagram ? timing.lag_timeout + PrepareForwarder::kBatchInterval : 2 * timing.get_settle_timeout();
+  unit.has_forwarded_datagrams = is_datagram;
   for (PositionSet holders = unit.holders & context_.state.get_active(); !holders.empty();) {
     const Position forwarder = forwarder_selector_.get_forwarder(*holders.begin());
     const PositionSet row = forwarder_selector_.select_row(holders, forwarder);
     holders -= row;
-    if (!row.contains(forwarder) ||
-        !forwarder_selector_.is_usable(forwarder, get_loss_timeout(unit.forwarding_timeout)))
+    if (!row.contains(forwarder) || !forwarder_selector_.is_usable(forwarder, get_forwarding_timeout(unit)))
       continue;
     Prepare& request = requests[forwarder];
     request.applied_index = context_.state.get_applied_index();
@@ -203,6 +199,16 @@ Duration Replicator::get_loss_timeout(Duration min_timeout) const {
   return std::max(min_timeout, 2 * get_peak_latency());
 }
 
+// A saturated group answers a large call late, and direct PREPAREs would add to its load. But once half of
+// the holders have answered, the peak latency includes that delay.
+Duration Replicator::get_forwarding_timeout(const Unit& unit) const {
+  const Timing& timing = context_.get_timing();
+  const bool is_latency_known = 2 * unit.commit.synced_holders.size() >= unit.holders.size();
+  return get_loss_timeout(unit.has_forwarded_datagrams || is_latency_known
+                              ? timing.lag_timeout + PrepareForwarder::kBatchInterval
+                              : 2 * timing.get_settle_timeout());
+}
+
 void Replicator::record_latency(Duration latency) {
   const Duration peak = get_peak_latency();
   peak_latency_ = std::max(latency, peak - peak / 64);
@@ -233,11 +239,12 @@ void Replicator::resend_lost_prepares() {
       BATCHSTORE_PROBE("primary.datagrams_resent");
       resend_directly(unit, unit.datagram_recipients);
     }
-    const bool is_late = age >= get_loss_timeout(unit.forwarding_timeout);
+    const bool is_late = age >= get_forwarding_timeout(unit);
     PositionSet lost;
-    for (const Position holder : unit.forwarded_recipients) {
+    for (const Position holder : unit.forwarded_recipients - unit.commit.synced_holders) {
       if (is_late || !readable.contains(forwarder_selector_.get_forwarder(holder))) lost.insert(holder);
     }
+    if (is_late) forwarder_selector_.record_loss(lost, unit.commit.synced_holders);
     resend_directly(unit, lost);
   }
 }

@@ -70,8 +70,7 @@ class Replicator {
     bool is_lone = false;
     bool may_use_datagrams = false;  // These two hold until its first PREPAREs are sent.
     bool may_forward = false;
-    // The least time after which the forwarded PREPAREs count as lost.
-    Duration forwarding_timeout{};
+    bool has_forwarded_datagrams = false;
     PositionSet bypassed_holders;  // They have left forwarded_recipients, the last of them at bypass_time.
     Duration bypass_time{};
     Duration start_time{};
@@ -109,6 +108,8 @@ class Replicator {
   void resend_directly(Unit& unit, const PositionSet& holders);
   // Does that for the units whose datagrams or forwarders have not brought a quorum in time.
   void resend_lost_prepares();
+  // Returns after how long the unit's forwarded PREPAREs count as lost.
+  Duration get_forwarding_timeout(const Unit& unit) const;
   // Returns after how long a datagram or a forwarded PREPARE counts as lost.
   Duration get_loss_timeout(Duration min_timeout) const;
   Duration get_peak_latency() const;

@@ -22,11 +22,11 @@ class ForwardedPrepares : public Scenario {
     run_for(300ms);
   }
 
-  // Returns a forwarder of kRow in another row of the grid than its primary.
-  ServerNode& get_forwarder() {
+  // Returns one of the forwarders of kRow in other rows of the grid than its primary.
+  ServerNode& get_forwarder(size_t index = 0) {
     const ServerId primary = get_plain_server(kRow);
     for (const Position holder : get_holders(kRow)) {
-      if (holder != primary && holder % kColumnCount == primary % kColumnCount)
+      if (holder != primary && holder % kColumnCount == primary % kColumnCount && index-- == 0)
         return cluster_->servers[holder];
     }
     std::abort();
@@ -133,6 +133,44 @@ TEST_F(ForwardedPrepares, AvoidAForwarderThatLosesThem) {
   measure_write();
   EXPECT_EQ(get_probe_count("primary.forwarder_bypassed"), 1);
   EXPECT_EQ(get_eviction_count(), 0);
+}
+
+// The parameter says whether the forwarders still get the requests, and answer for themselves.
+class SilentForwarders : public ForwardedPrepares, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(SilentForwarders, DelayOneLargeCallByLessThanTheBlockingTimeout) {
+  start_grid();
+  const auto is_silent = [&](std::string_view name) {
+    return name == get_forwarder(0).get_name() || name == get_forwarder(1).get_name();
+  };
+  inspect_prepares([&](const FrameInfo& info, const Prepare& prepare) {
+    const bool is_lost = GetParam() ? is_silent(info.source) && !prepare.reply_ids.empty()
+                                    : is_silent(info.destination) && !prepare.forwardings.empty();
+    return is_lost ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto measure_large_call = [&] {
+    const Duration start_time = cluster_->world.events.get_time();
+    EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow, kRow + 1})), ErrorCode::kOk);
+    return cluster_->world.events.get_time() - start_time;
+  };
+  EXPECT_LT(measure_large_call(), 250ms);
+  EXPECT_GT(get_probe_count("primary.forwarder_bypassed"), 0);
+  EXPECT_LT(measure_large_call(), 100ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnswerForThemselves, SilentForwarders, ::testing::Bool());
+
+TEST_F(ForwardedPrepares, OfALargeCallAreNotRepeatedWhileAllHoldersAreSlow) {
+  start_grid();
+  for (ServerNode& server : cluster_->servers) {
+    DiskBehavior& behavior = server.get_disk().get_behavior();
+    behavior.min_delay = 90ms;
+    behavior.max_delay = 110ms;
+  }
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow, kRow + 1})), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("primary.forwarder_bypassed"), 0);
 }
 
 TEST_F(ForwardedPrepares, ReportNoHolderAsStalledIfItsForwarderIsSilent) {
