@@ -41,6 +41,29 @@ bool StagedWrites::stage_symbol(TableId table_id, const TableIndex& table, Strip
   return true;
 }
 
+bool StagedWrites::start_neighbor_read() {
+  Batch& batch = *batches_.back();
+  const auto get_end = [&](size_t index) {
+    return batch.extents[index].location + batch.extents[index].data.size();
+  };
+  const auto start_block_read = [&](FileLocation boundary) {
+    const uint64_t offset_in_block = boundary.offset % kBlockBytes;
+    boundary.offset -= offset_in_block;
+    return offset_in_block != 0 && batch.checked_blocks.insert(boundary).second &&
+           store_.symbol_files.start_block_read(boundary);
+  };
+  for (size_t index = batch.first_unchecked_index; index < batch.extents.size(); ++index) {
+    batch.first_unchecked_index = index;  // The last extent can still grow.
+    const FileLocation start = batch.extents[index].location;
+    const bool starts_run = index == 0 || get_end(index - 1) != start;
+    const bool ends_run =
+        index + 1 == batch.extents.size() || batch.extents[index + 1].location != get_end(index);
+    if ((starts_run && start_block_read(start)) || (ends_run && start_block_read(get_end(index))))
+      return true;
+  }
+  return false;
+}
+
 void StagedWrites::write_staged_symbols(StagedSymbolCallback on_symbol) {
   const std::shared_ptr<Batch> batch = batches_.back();
   batches_.push_back(std::make_shared<Batch>());

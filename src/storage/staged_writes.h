@@ -1,6 +1,7 @@
 // Writes symbols to unused slots before the log names those, so that the log needs no copy of the symbols.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -16,6 +17,7 @@ class StagedWrites {
 
   // These implement the SymbolStore methods of the same names. `table` is the resolved one of `table_id`.
   bool stage_symbol(TableId table_id, const TableIndex& table, StripeId stripe, uint64_t tag, Bytes symbol);
+  bool start_neighbor_read();
   void write_staged_symbols(StagedSymbolCallback on_symbol);
   bool write_symbol(TableId table_id, const TableIndex& table, StripeId stripe, uint64_t tag, Bytes symbol,
                     Bytes record);
@@ -42,6 +44,9 @@ class StagedWrites {
     std::vector<SymbolFiles::Extent> extents;
     std::vector<Symbol> symbols;
     absl::flat_hash_set<std::pair<TableId, StripeId>> written_stripes;  // By logged writes.
+    // Of start_neighbor_read. The extents before that index need no further check.
+    absl::btree_set<FileLocation> checked_blocks;
+    size_t first_unchecked_index = 0;
     uint64_t memory_bytes = 0;
     Duration deadline{};
     StagedSymbolCallback on_symbol;

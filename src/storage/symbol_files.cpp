@@ -44,35 +44,22 @@ absl::StatusOr<bool> copy_sparse_file(const StoreDirectory& directory, File& sou
   return true;
 }
 
-// Returns the offset of one neighboring byte in each block that the sorted `extents` overwrite only in part.
-absl::InlinedVector<uint64_t, 2> list_partial_blocks(std::span<const SymbolFiles::Extent> extents) {
-  absl::InlinedVector<uint64_t, 2> offsets;
-  const auto add_offset = [&](uint64_t offset) {
-    if (offsets.empty() || offsets.back() / kBlockBytes != offset / kBlockBytes) offsets.push_back(offset);
-  };
-  for (size_t index = 0; index < extents.size(); ++index) {
-    const uint64_t start = extents[index].location.offset;
-    const uint64_t end = start + extents[index].data.size();
-    const bool continues_run =
-        index > 0 && extents[index - 1].location.offset + extents[index - 1].data.size() == start;
-    const bool ends_run = index + 1 == extents.size() || extents[index + 1].location.offset != end;
-    if (!continues_run && start % kBlockBytes != 0) add_offset(start - 1);
-    if (ends_run && end % kBlockBytes != 0) add_offset(end);
+// Returns the ranges that contain the gaps between the sorted `extents`, as offsets from the first one. They
+// include no block that the extents overwrite completely.
+absl::InlinedVector<std::pair<uint64_t, uint64_t>, 2> list_gap_ranges(
+    std::span<const SymbolFiles::Extent> extents) {
+  absl::InlinedVector<std::pair<uint64_t, uint64_t>, 2> ranges;
+  const uint64_t base = extents.front().location.offset;
+  uint64_t gap_start = base;
+  for (const SymbolFiles::Extent& extent : extents) {
+    if (const uint64_t gap_end = extent.location.offset; gap_start < gap_end) {
+      if (ranges.empty() || (base + ranges.back().second - 1) / kBlockBytes + 1 < gap_start / kBlockBytes)
+        ranges.emplace_back(gap_start - base, 0);
+      ranges.back().second = gap_end - base;
+    }
+    gap_start = std::max(gap_start, extent.location.offset + extent.data.size());
   }
-  return offsets;
-}
-
-// Returns how many blocks must be read from the device before `extents` can be written. The bytes below
-// `cached_end` are in the page cache. If `has_missed_gaps`, a try_read has started to load some of the
-// blocks, so all of them count.
-uint64_t count_neighbor_reads(File& file, std::span<const SymbolFiles::Extent> extents, uint64_t cached_end,
-                              bool has_missed_gaps) {
-  if (file.is_memory_backed()) return 0;
-  return std::ranges::count_if(list_partial_blocks(extents), [&](uint64_t offset) {
-    std::byte ignored{};
-    if (!has_missed_gaps && (offset < cached_end || file.try_read(offset, {&ignored, 1}))) return false;
-    return offset < file.get_size().value_or(UINT64_MAX);
-  });
+  return ranges;
 }
 
 }  // namespace
@@ -85,6 +72,14 @@ bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
 bool SymbolFiles::prefetch_page(const FileLocation& location) {
   std::byte ignored{};
   return try_read(location, {&ignored, 1});
+}
+
+bool SymbolFiles::start_block_read(const FileLocation& location) {
+  const std::shared_ptr<File> file = find_open_file(location.segment);
+  if (file == nullptr) return true;
+  std::byte ignored{};
+  return !file->is_memory_backed() && !file->try_read(location.offset, {&ignored, 1}) &&
+         location.offset < file->get_size().value_or(UINT64_MAX);
 }
 
 absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output, PageCache page_cache) {
@@ -175,25 +170,21 @@ absl::Status SymbolFiles::write_extents(std::vector<Extent> extents, WriteKind k
   for (auto first = extents.begin(); first != extents.end();) {
     const FileLocation start = first->location;
     uint64_t size = 0;
-    uint64_t last_gap_end = 0;  // The extents after it may be beyond the end of the file.
     auto end = first;
     for (; end != extents.end() && end->location < start + (size + kBlockBytes) && size < kMaxMergedBytes;
          ++end) {
-      if (start + size < end->location) last_gap_end = end->location.offset - start.offset;
       size = std::max<uint64_t>(size, end->location.offset - start.offset + end->data.size());
     }
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(start.segment));
     const std::span group(std::exchange(first, end), end);
     if (merged.size() < size) merged.resize(size);
     const MutableBytes range = MutableBytes(merged).first(size);
-    const MutableBytes gaps = range.first(last_gap_end);
-    const bool has_gap_bytes = gaps.empty() || try_read(start, gaps);
-    if (kind != WriteKind::kLogged) {
-      neighbor_read_count_ +=
-          count_neighbor_reads(*file, group, gaps.empty() ? 0 : start.offset + gaps.size(), !has_gap_bytes);
-    }
-    if (group.size() > 1 &&
-        (has_gap_bytes || (kind != WriteKind::kLogged && read(start, gaps, PageCache::kUse).ok()))) {
+    const auto read_gap = [&](const std::pair<uint64_t, uint64_t>& gap) {
+      const MutableBytes bytes = range.subspan(gap.first, gap.second - gap.first);
+      return try_read(start + gap.first, bytes) ||
+             (kind != WriteKind::kLogged && read(start + gap.first, bytes, PageCache::kUse).ok());
+    };
+    if (group.size() > 1 && std::ranges::all_of(list_gap_ranges(group), read_gap)) {
       for (const Extent& extent : group)
         std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
       BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, {start, range}, kind));

@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -30,6 +29,9 @@ class SymbolFiles {
   bool try_read(const FileLocation& location, MutableBytes output);
   // Thread-safe. Returns whether the byte at `location` was in the page cache already.
   bool prefetch_page(const FileLocation& location);
+  // Thread-safe. Returns whether the block at `location` needs a device read, and starts that. If the file is
+  // not open, it starts none and returns true.
+  bool start_block_read(const FileLocation& location);
   // Thread-safe. Returns nullptr unless the file is open.
   std::shared_ptr<File> find_open_file(const InstanceKey& segment);
   // Likewise, but also returns nullptr if the range has deferred writes, which only `read` includes.
@@ -39,8 +41,6 @@ class SymbolFiles {
   // Thread-safe and blocking. Empties the files whose names start with `name_prefix`, and returns their
   // names.
   absl::StatusOr<std::vector<std::string>> truncate_files(const std::string& name_prefix) const;
-  // Thread-safe. Implements SymbolStore::take_neighbor_read_count.
-  uint64_t take_neighbor_read_count() { return neighbor_read_count_.exchange(0); }
 
   // These block, and only one of them may run at a time.
   absl::Status write_logged_batch(const LoggedBatch& batch);
@@ -82,7 +82,6 @@ class SymbolFiles {
   const StoreDirectory directory_;
   const size_t max_open_files_;
   DeferredWrites deferred_writes_;
-  std::atomic<uint64_t> neighbor_read_count_ = 0;
 
   std::mutex mutex_;
   absl::btree_map<InstanceKey, std::shared_ptr<File>> open_files_;  // Guarded by mutex_.

@@ -157,7 +157,7 @@ class FileSymbolStore final : public SymbolStore {
     staged_.write_staged_symbols(std::move(on_symbol));
   }
 
-  uint64_t take_neighbor_read_count() override { return symbol_files_->take_neighbor_read_count(); }
+  bool start_neighbor_read() override { return staged_.start_neighbor_read(); }
 
   void lose_symbol(TableId table, StripeId stripe) override {
     staged_.record_write(table, stripe);

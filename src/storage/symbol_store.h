@@ -235,8 +235,9 @@ class SymbolStore {
   // order, to `on_symbol`, never inline, which must not destroy the store. A write_symbol of that symbol
   // during the call logs no copy of it, unless the batch has failed or has exceeded kStagedWriteTimeout.
   virtual void write_staged_symbols(StagedSymbolCallback on_symbol) = 0;
-  // Returns how many partly overwritten blocks the batches since the last call had to read from the device.
-  virtual uint64_t take_neighbor_read_count() = 0;
+  // Starts the device read of one more block that the open batch overwrites in part and the page cache lacks.
+  // Returns false if there is none. write_staged_symbols reads those that are left all at once.
+  virtual bool start_neighbor_read() = 0;
   // Discards a bucket's index page, so that writes do not need it. The symbols of its entries become
   // kCorrupt.
   virtual void lose_tags(TableId table, uint64_t bucket) = 0;

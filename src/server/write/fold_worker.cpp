@@ -59,7 +59,8 @@ void FoldWorker::start_folds() {
   if (due_stripes_.empty()) collect_due_stripes();
   // Folds start in groups, whose cache misses overlap.
   for (size_t started_count = 0; !due_stripes_.empty();) {
-    if (active_count_ > kMaxActiveRewrites / 2 || owed_token_count_ != 0 || replica_.is_write_buffer_full())
+    if (active_count_ > kMaxActiveRewrites / 2 || neighbor_token_ == NeighborToken::kRequested ||
+        replica_.is_write_buffer_full())
       return;
     if (started_count >= kMaxStagedCount) return resume_timer_->set_deadline(context_.get_time());
     const size_t count = std::min(due_stripes_.size(), kMaxActiveRewrites - active_count_);
@@ -203,7 +204,7 @@ FoldWorker::FoldResult FoldWorker::store_symbol(const TableEntry& table, StripeK
   }
   staged_stripes_.push_back(stripe);
   staged_bytes_ += symbol_.size();
-  if (staged_stripes_.size() == kMaxStagedCount || staged_bytes_ >= kMaxStagedBytes) write_staged_symbols();
+  if (staged_stripes_.size() >= kMaxStagedCount || staged_bytes_ >= kMaxStagedBytes) write_staged_symbols();
   return FoldResult::kStaged;
 }
 
@@ -215,13 +216,17 @@ void FoldWorker::write_batch_if_complete() {
 }
 
 void FoldWorker::write_staged_symbols() {
-  if (staged_stripes_.empty()) return;
+  if (staged_stripes_.empty() || neighbor_token_ == NeighborToken::kRequested) return;
+  if (neighbor_token_ == NeighborToken::kNone) return request_neighbor_token();
+  if (replica_.get_store().start_neighbor_read()) {
+    BATCHSTORE_PROBE("server.neighbor_read_paid");
+    return request_neighbor_token();
+  }
   staged_bytes_ = 0;
   batch_timer_->cancel();
   replica_.get_store().write_staged_symbols([this, epoch = staged_epoch_,
                                              stripes = std::exchange(staged_stripes_, {}),
                                              index = size_t{0}](const StagedSymbol& staged) mutable {
-    if (index == 0) pay_for_neighbor_reads(stripes.front());
     if (index % kMaxActiveRewrites == 0)
       prefetch_stripes(
           std::span(stripes).subspan(index, std::min(kMaxActiveRewrites, stripes.size() - index)), 0);
@@ -230,15 +235,15 @@ void FoldWorker::write_staged_symbols() {
   });
 }
 
-// Only the write finds out which blocks the page cache lacks, so these tokens follow their reads.
-void FoldWorker::pay_for_neighbor_reads(StripeKey stripe) {
-  for (uint64_t count = replica_.get_store().take_neighbor_read_count(); count > 0; --count) {
-    BATCHSTORE_PROBE("server.neighbor_read_paid");
-    ++owed_token_count_;
-    gate_.request_maintenance(stripe, false, [this] {
-      if (--owed_token_count_ == 0) start_folds();
-    });
-  }
+// The check whether the page cache has a block already starts its read, so it needs a token in advance. An
+// unused one is kept for the next batch.
+void FoldWorker::request_neighbor_token() {
+  neighbor_token_ = NeighborToken::kRequested;
+  gate_.request_maintenance(staged_stripes_.front(), false, [this] {
+    neighbor_token_ = NeighborToken::kHeld;
+    write_staged_symbols();
+    if (neighbor_token_ == NeighborToken::kHeld) resume_timer_->set_deadline({});
+  });
 }
 
 // A view may have rolled back the symbol's versions. Otherwise it still consists of the stored symbol and
@@ -274,7 +279,9 @@ bool FoldWorker::is_urgent() const {
 
 size_t FoldWorker::count_overdue_folds() const {
   const DeltaLedger& ledger = context_.state.get_ledger();
-  const size_t due_count = active_count_ + owed_token_count_ + due_stripes_.size();
+  // Each staged symbol may need one neighboring block.
+  const size_t neighbor_count = neighbor_token_ == NeighborToken::kRequested ? staged_stripes_.size() : 0;
+  const size_t due_count = active_count_ + neighbor_count + due_stripes_.size();
   if (is_urgent()) return due_count + ledger.count_folds(get_fold_horizon(true));
   // Waiting merges more deltas per fold and leaves peaks to readers. After that, reserved rounds raise this
   // server's backlog, so that hot reads move to others. They take at most a third of its tokens, and the

@@ -43,11 +43,11 @@ class FoldWorker {
   // Stages symbol_, or else installs it.
   FoldResult store_symbol(const TableEntry& table, StripeKey stripe);
   void write_batch_if_complete();
+  // First reads the blocks around the batch's slots, one per token.
   void write_staged_symbols();
+  void request_neighbor_token();
   // `epoch` is that of the batch's first fold.
   void install_staged_symbol(const StagedSymbol& staged, Epoch epoch);
-  // Spends the tokens that the store's batches owe for reading the blocks around their slots.
-  void pay_for_neighbor_reads(StripeKey stripe);
   void finish_fold(StripeKey stripe, bool has_folded);
   void discard_stable_deltas(const TableEntry& table, StripeKey stripe, Bytes stored);
   // Returns the latest stable time of a delta that may be folded.
@@ -72,7 +72,8 @@ class FoldWorker {
   Duration due_time_{};               // When due_stripes_ was filled.
   bool has_short_retention_ = false;  // For those stripes.
   size_t active_count_ = 0;
-  uint64_t owed_token_count_ = 0;  // No fold starts until they are spent.
+  // The token for the next read of a neighboring block. No fold starts while it is requested.
+  enum class NeighborToken : uint8_t { kNone, kRequested, kHeld } neighbor_token_ = NeighborToken::kNone;
   Buffer symbol_;
   // These describe the store's open batch.
   std::vector<StripeKey> staged_stripes_;

@@ -42,5 +42,18 @@ TEST_F(FoldTokens, PayForTheNeighboringBlocksThatAreReadFromTheDevice) {
   EXPECT_GE(count_tokens_of_puts(20, /*miss_probability=*/1), cluster_->servers.size());
 }
 
+TEST_F(FoldTokens, PrecedeTheReadsOfNeighboringBlocks) {
+  ServerNode& server = cluster_->servers[0];
+  server.get_disk().get_behavior().cache_miss_probability = 1;
+  const auto count_server_tokens = [&] {
+    return server.get_status().maintenance_tokens - server.get_status().symbols_scrubbed;
+  };
+  const uint64_t token_count = count_server_tokens();
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, {10, 11, 12})), ErrorCode::kOk);
+  const uint64_t file_bytes = server.get_disk().get_file_bytes("symbols-");
+  wait_until([&] { return server.get_disk().get_file_bytes("symbols-") != file_bytes; });
+  EXPECT_GT(count_server_tokens(), token_count);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
