@@ -122,6 +122,7 @@ that exceeds the page cache. The options were compared by reasoning only.
 |---|---|
 | Avoid the reads by writing only whole blocks | The kernel reads a partly overwritten block too, so each run of free slots would lose a slot at both ends. |
 | Spend a token per partial block before the write | Keeps the burst bound. But it also charges for cached blocks, which nothing reads, and would limit puts into a table that fits into memory. |
-| **Count the blocks that the page cache lacks, and spend their tokens before the next fold** | Keeps the rate. The reads precede their tokens by at most the batches in flight, and one thread makes them. |
+| Count the blocks that the page cache lacks, and spend their tokens before the next fold | Built first. It keeps the rate, but a batch read thousands of blocks at once, against a burst of 16. |
+| **Hold one token, check the blocks until one is missing, and wait for the next token** | The check (`RWF_NOWAIT`) starts the read, so the token must precede it. A read can follow its token late, which adds one to the burst. A file that is not open cannot be checked: its blocks are paid for first, and then read at once. |
 
 **Still uncounted:** a logged write in place that follows no read of its symbol, which is a replica's fold outside a batch, or a repair. The kernel may read one or two blocks for it.
