@@ -23,10 +23,13 @@ class RetryBudget {
     const double refill = kMinBalance * std::chrono::duration<double>(now - refill_time_).count();
     refill_time_ = std::max(refill_time_, now);
     balance_ = std::max(balance_, std::min(balance_ + refill, kMinBalance));
-    if (balance_ < 1) return false;
+    if (is_exhausted()) return false;
     balance_ -= static_cast<double>(read_count);
     return true;
   }
+
+  // As of the last try_spend.
+  bool is_exhausted() const { return balance_ < 1; }
 
  private:
   static constexpr double kShare = 0.1;

@@ -320,7 +320,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
         batch, attempt,
         batch.excludes_suspects() ? ReadFailure::kUndecodableWithSuspects : ReadFailure::kUndecodable);
   }
-  ReadRetrier::watch_reads(batch);
+  retrier_.watch_reads(batch);
   const ReadSender::Options send_options{
       .copy_grants = plan.copy_grants,
       // A stream merges the requests of a large lookup's plans into one packet, however many replies they ask

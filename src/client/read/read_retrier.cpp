@@ -118,6 +118,8 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
 
 void ReadRetrier::watch_reads(ReadBatch& batch) {
   batch.plan.loss_timeout = compute_loss_timeout(batch);
+  readable_ = batch.plan.readable;
+  refresh_time_ = batch.plan.arrival_time;
   // The lookup awaits the last round anyway, so an earlier hedge would gain nothing.
   const Duration now = batch.plan.arrival_time;
   batch.set_timer(
@@ -139,22 +141,42 @@ void ReadRetrier::check_late_reads(ReadBatch& batch) {
                            limit_check_delay(delay - std::max(latency, Duration{})));
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
   if (now - batch.get_timer_deadline() < std::max(delay, latency / 4) && !is_starting(batch, latency)) {
-    retry_lost_datagrams(batch, now);
-    if (latency >= get_loss_timeout(batch) || !is_general_delay(batch, now - delay))
-      hedge_late_reads(batch, now);
+    retry_lost_reads(batch, now);
+    const bool is_overdue = latency >= get_loss_timeout(batch);
+    if (is_overdue || !is_general_delay(batch, now - delay)) hedge_late_reads(batch, now);
+    if (is_overdue && context_.retry_budget.is_exhausted()) refresh_readable_positions(batch, now);
   }
   batch.set_timer(now + std::max(limit_check_delay(std::max(delay, std::min(latency, kTargetQueueDelay)) / 2),
                                  get_min_check_delay(batch, now)));
 }
 
-// By now the server has dropped such a read if it was only queued, so the retry adds no work.
-void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
+bool ReadRetrier::is_source_withdrawn(const ReadBatch& batch, const SymbolRead& read) const {
+  const Position position = read.source.position;
+  return position != kCopyPosition && batch.plan.readable.contains(position) && !readable_.contains(position);
+}
+
+// These retries need no budget. By now a server has dropped a datagram's read if it was only queued, and the
+// leader withdraws no server for a delay that load explains.
+void ReadRetrier::retry_lost_reads(ReadBatch& batch, Duration now) {
   for (const SymbolRead& read : batch.get_reads()) {
-    if (!read.is_datagram || !batch.is_outstanding(read) || now < read.round_time + get_loss_timeout(batch))
+    if (!batch.is_outstanding(read) || !(read.is_datagram || is_source_withdrawn(batch, read)) ||
+        now < read.round_time + get_loss_timeout(batch))
       continue;
-    BATCHSTORE_PROBE("client.retried_lost_datagram");
+    if (read.is_datagram) BATCHSTORE_PROBE("client.retried_lost_datagram");
     sender_.report_late_read(batch, read, now);
     retry_attempt(batch, batch.get_attempt(read), ReadFailure::kLost);
+  }
+}
+
+// A client whose lookups all wait gets no plans otherwise.
+void ReadRetrier::refresh_readable_positions(ReadBatch& batch, Duration now) {
+  const Duration due_time = now - get_loss_timeout(batch);
+  if (refresh_time_ > due_time || is_general_delay(batch, due_time)) return;
+  for (const SymbolRead& read : batch.get_reads()) {
+    ReadAttempt& attempt = batch.get_attempt(read);
+    if (!batch.is_outstanding(read) || read.round_time > due_time || attempt.rival != kNoAttempt) continue;
+    refresh_time_ = now;
+    return retry_attempt(batch, attempt, ReadFailure::kLate);
   }
 }
 

@@ -28,14 +28,18 @@ class ReadRetrier {
   // Closes `attempt`, and retries its target with a new plan unless that has another attempt.
   void retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFailure failure, ReadSource source = {});
   // Sets the loss timeout and the timer of a batch that has just entered kReading.
-  static void watch_reads(ReadBatch& batch);
+  void watch_reads(ReadBatch& batch);
   // Runs at the timer of a batch in kReading, and sets that timer again.
   void check_late_reads(ReadBatch& batch);
 
  private:
   Duration draw_retry_time(const ReadBatch& batch, const RetryState& retry, bool is_immediate) const;
   void delay_plan(ReadBatch& batch, const RetryState& retry, Duration deadline);
-  void retry_lost_datagrams(ReadBatch& batch, Duration now);
+  // Returns whether the leader has stopped reading from the source of `read` since it planned `batch`.
+  bool is_source_withdrawn(const ReadBatch& batch, const SymbolRead& read) const;
+  void retry_lost_reads(ReadBatch& batch, Duration now);
+  // Retries one overdue read, unless a recent plan has shown which positions are readable.
+  void refresh_readable_positions(ReadBatch& batch, Duration now);
   // Returns whether so many servers are late that overload or a pause is likelier than their failure.
   bool is_general_delay(ReadBatch& batch, Duration due_time) const;
   bool is_starting(ReadBatch& batch, Duration latency) const;
@@ -50,6 +54,8 @@ class ReadRetrier {
   ReadBatchPool& batches_;
   GroupCache& cache_;
   SuspectList& suspects_;
+  PositionSet readable_;     // In the latest plan.
+  Duration refresh_time_{};  // When that plan arrived, or a retry last asked for another.
   std::vector<std::span<const Position>> recovery_sets_;
 };
 
