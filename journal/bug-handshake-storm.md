@@ -62,3 +62,6 @@ and 942 at 3154416e. So it does not move the cliff. Beyond it, the clients' I/O 
 **The cliff came from retries at a fixed rate.** The checks of a retry slowed down only after an unanswered read, not after a disconnection, and a retry's own delay stopped growing at the backoff's limit.
 Both now take a quarter of the time that the call has waited. The two changes were measured only together. 1,024 clients on the 4 cores then finished without a failure, within 5.5 and 5.4 s, and took 9 CPU seconds instead of 85.
 The control run after them failed 1,019 lookups. **2,048 clients still collapse,** with 2,042 failures and one eviction.
+
+**That wait could outlast the call** (simulator seed 100258 at 4fac3159). With all datagrams lost, three hellos took 1.1 s before the client used TCP. The first reads then got no reply, and four times the handshake left no time
+for a retry within 5 s. The wait after a handshake is now at most a quarter of the call's timeout. The storms above were not measured again.

@@ -11,6 +11,13 @@ namespace {
 // A server's first reply needs the handshake and a round trip that is as slow. The rest is a margin.
 constexpr int kStartupFactor = 4;
 
+// Returns how long a read may await a server's first reply. Lost hellos also make a handshake slow, so the
+// wait after it leaves the call time for a retry.
+Duration get_startup_timeout(const ReadOptions& options, Duration handshake_duration) {
+  return std::min(kStartupFactor * handshake_duration,
+                  handshake_duration + (options.deadline - options.start_time) / 4);
+}
+
 // A call always has time for a hedge and a retry, however slow earlier reads were.
 Duration get_hedge_delay(const ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
@@ -207,7 +214,7 @@ bool ReadRetrier::is_starting(ReadBatch& batch, Duration latency) const {
       direct_servers.insert(read.source.server);
   }
   const auto is_in_handshake = [&](ServerId server) {
-    return kStartupFactor * sender_.get_startup_delay(server) > latency;
+    return get_startup_timeout(batch.get_options(), sender_.get_startup_delay(server)) > latency;
   };
   const size_t starting_count = std::ranges::count_if(late_servers, is_in_handshake);
   return std::ranges::any_of(direct_servers, is_in_handshake) &&

@@ -60,6 +60,14 @@ TEST_F(DatagramRead, IsNotRepeatedWhileMostServersAreInTheirHandshake) {
   EXPECT_FALSE(take_message<PlanRequest>(2s).message.items.empty());
 }
 
+TEST_F(DatagramRead, IsRepeatedBeforeItsDeadlineIfItWasLostAfterSlowHandshakes) {
+  start_lookup(make_id_range(64), 5s);
+  network_.handshake_duration = 1250ms;
+  answer_plan(take_message<PlanRequest>());
+  serve_until_complete(calls_.back());
+  expect_rows(calls_.back());
+}
+
 TEST_F(DatagramRead, IsRetriedLessOftenTheLongerItsCallHasWaited) {
   const Duration start_time = get_time();
   start_lookup({kRow}, 60s);
