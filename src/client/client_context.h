@@ -33,7 +33,11 @@ struct ClientContext {
   RetryBudget retry_budget;
   ReplyTimeout reply_timeout;
   CallRegistry calls{runtime};
-  LinkContext links{runtime, network, [this](std::string cause) { calls.record_refusal(std::move(cause)); }};
+  Callback on_connection_limit;  // Optional. See ClientCore::set_connection_limit_handler.
+  LinkContext links{runtime, network, [this](const absl::Status& cause) {
+                      calls.record_refusal(std::string(cause.message()));
+                      if (on_connection_limit && absl::IsResourceExhausted(cause)) on_connection_limit();
+                    }};
 };
 
 }  // namespace batchstore::client

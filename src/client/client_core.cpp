@@ -223,6 +223,10 @@ Status ClientCore::prepend_refusal(Duration start_time, Status result) const {
   return state_->context.calls.prepend_refusal(start_time, std::move(result));
 }
 
+void ClientCore::set_connection_limit_handler(Callback handler) {
+  state_->context.on_connection_limit = std::move(handler);
+}
+
 std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,
                                                std::shared_ptr<const Layout> layout, Runtime& runtime,
                                                Network& network) {

@@ -147,6 +147,9 @@ class ClientCore final : public PeerReader, public StoredRowReader {
   const ClientStatistics& get_statistics() const;
   // See CallRegistry::prepend_refusal.
   Status prepend_refusal(Duration start_time, Status result) const;
+  // `handler` runs whenever a connection fails because this process or a node has reached a limit, such as
+  // that on descriptors. It must not call this object.
+  void set_connection_limit_handler(Callback handler);
 
  private:
   struct State;

@@ -79,7 +79,7 @@ std::string PeerLink::describe_peer() const {
 void PeerLink::fail_connection(const absl::Status& cause) {
   last_error_ = cause;
   if (context_.on_refusal && !absl::IsUnavailable(cause) && !absl::IsDeadlineExceeded(cause)) {
-    context_.on_refusal(describe_peer());
+    context_.on_refusal(absl::Status(cause.code(), describe_peer()));
   }
   reconnect_time_ =
       context_.runtime.get_time() + kRetryBackoff.draw_delay(context_.runtime, failure_count_++);

@@ -19,8 +19,9 @@ inline bool is_backlogged(Network& network, ConnectionId connection) {
 struct LinkContext {
   Runtime& runtime;
   Network& network;
-  // Optional. Receives PeerLink::describe_peer after a failure that is neither an outage nor a timeout.
-  std::function<void(std::string)> on_refusal;
+  // Optional. Receives a failure that is neither an outage nor a timeout, with PeerLink::describe_peer as its
+  // message.
+  std::function<void(const absl::Status&)> on_refusal;
 };
 
 class PeerLink final : private NetworkHandler {

@@ -70,3 +70,31 @@ except batchstore.Error as error:
     command = [sys.executable, "-c", program, local_cluster.cluster_file, create_table().name]
     expected = "this process is limited to 3 file descriptors" if has_hard_limit else "(100, 4)"
     assert expected in subprocess.check_output(command, text=True, timeout=120)
+
+
+HUGE_LOOKUP_SOURCE = """
+import os, resource, sys, batchstore, numpy as np
+ids = np.arange(2**17 + 1000) % 100
+for free_count in range(12):
+    if (process_id := os.fork()) == 0:
+        client = batchstore.connect(sys.argv[1], cache_bytes=0, timeout=30)
+        table = client.open_table(sys.argv[2])
+        table.get(range(100))
+        limit = len(os.listdir("/proc/self/fd")) - 1 + free_count
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+        for _ in range(3):
+            assert (table.get(ids)[:, 0] == 4 * ids).all()
+        assert client.get_statistics().requested_rows >= 100 + 3 * len(ids)
+        os._exit(0)
+    assert os.waitpid(process_id, 0)[1] == 0, free_count
+"""
+
+
+def test_a_huge_lookup_needs_no_descriptors_for_a_lookup_thread():
+    """With some limits, a lookup thread starts and reaches a leader, but too few servers over TCP."""
+    arguments = (*TOLERANT_TIMING, "--set", "limits.datagram_bytes=0")
+    with batchstore.LocalCluster(read_budget=0, arguments=arguments) as cluster, cluster.connect() as client:
+        client.create_table("items", *ROWS.shape).put(range(100), ROWS, timeout=120)
+        command = [sys.executable, "-c", HUGE_LOOKUP_SOURCE, cluster.cluster_file, "items"]
+        process = subprocess.run(command, capture_output=True, text=True, timeout=240)
+    assert process.returncode == 0, process.stderr

@@ -11,6 +11,8 @@ namespace {
 // A lookup waits for its threads to connect for at most this long, and this fraction of its timeout.
 constexpr Duration kMaxConnectionWait = std::chrono::milliseconds(50);
 constexpr int kConnectionWaitDivisor = 16;
+// Each further attempt to use threads beyond a connection limit may repeat the lookups in progress.
+constexpr Duration kSuspensionDuration = std::chrono::minutes(1);
 
 uint32_t count_usable_cores() {
   cpu_set_t cores{};
@@ -31,6 +33,14 @@ LookupSize measure_lookup(const ClusterConfig& config, std::span<const TableRows
       config.servers, [&](const NodeConfig& server) { return config.get_pool_id(server.group) == pool; });
   if (pool < config.count_pools()) size.read_budget = config.get_read_budget(pool);
   return size;
+}
+
+void add_read_statistics(ClientStatistics& totals, const ClientStatistics& statistics) {
+  for (const auto member :
+       {&ClientStatistics::requested_rows, &ClientStatistics::cache_hits, &ClientStatistics::symbols_read,
+        &ClientStatistics::busy_replies, &ClientStatistics::hedged_reads, &ClientStatistics::decode_failures,
+        &ClientStatistics::datagram_reads})
+    totals.*member += statistics.*member;
 }
 
 }  // namespace
@@ -72,13 +82,16 @@ struct LookupDispatcher::SplitLookup {
   size_t ids_per_share = 0;
   StatusCallback on_complete;
   std::unique_ptr<Timer> waiting_timer;  // Set while it waits for its threads.
-  CallId core_call = 0;                  // Set if it has waited in vain.
+  CallId core_call = 0;                  // Set if it has waited in vain, or its threads have ended.
+  bool is_cancelled = false;
 };
 
 LookupDispatcher::LookupDispatcher(ClientEngine& engine)
     : engine_(engine),
       policy_({count_usable_cores(), [this] { return sum_cpu_times(); },
-               [this] { return engine_.loop->is_host_busy(); }}) {}
+               [this] { return engine_.loop->is_host_busy(); }}) {
+  engine_.core->set_connection_limit_handler(make_limit_handler());
+}
 
 LookupDispatcher::~LookupDispatcher() = default;
 
@@ -132,6 +145,7 @@ std::vector<size_t> LookupDispatcher::rank_slots(size_t thread_count) {
 }
 
 bool LookupDispatcher::require_threads(const LookupSplit& split) {
+  if (engine_.loop->get_time() < suspension_end_time_) return true;
   std::vector<size_t> indexes = rank_slots(split.thread_count);
   indexes.resize(split.share_count);
   bool has_all_threads = true;
@@ -139,7 +153,7 @@ bool LookupDispatcher::require_threads(const LookupSplit& split) {
     ThreadSlot& slot = slots_[index];
     if (slot.is_connected()) continue;
     has_all_threads = false;
-    if (!slot.thread) slot.thread = LookupThread::start(engine_);
+    if (!slot.thread) slot.thread = LookupThread::start(engine_, make_limit_handler());
     if (slot.thread)
       slot.thread->connect([this] { engine_.loop->post([this] { start_waiting_lookups(); }); });
   }
@@ -158,14 +172,7 @@ void LookupDispatcher::start_shares(const LookupPointer& lookup) {
     if (slots_[index].is_connected() && lookup->shares.size() < lookup->split.share_count)
       lookup->shares.push_back({.slot_index = index});
   }
-  if (lookup->shares.empty()) {
-    lookup->core_call =
-        engine_.core->get_rows(lookup->tables, lookup->get_options(engine_.loop->get_time()),
-                               lookup->deadline, [this, id = lookup->id](Status status) {
-                                 lookups_.extract(id).mapped()->on_complete(std::move(status));
-                               });
-    return;
-  }
+  if (lookup->shares.empty()) return start_on_core(*lookup);
   lookup->pending_count = lookup->shares.size();
   lookup->ids_per_share = count_ids(lookup->tables) / lookup->shares.size();
   for (uint32_t index = 0; index < lookup->shares.size(); ++index) post_share(lookup, index);
@@ -194,13 +201,25 @@ void LookupDispatcher::post_share(const LookupPointer& lookup, uint32_t share_in
   });
 }
 
+void LookupDispatcher::start_on_core(SplitLookup& lookup) {
+  lookup.core_call = engine_.core->get_rows(lookup.tables, lookup.get_options(engine_.loop->get_time()),
+                                            lookup.deadline, [this, id = lookup.id](Status status) {
+                                              lookups_.extract(id).mapped()->on_complete(std::move(status));
+                                            });
+}
+
 void LookupDispatcher::finish_lookup(CallId call) {
   const auto entry = lookups_.extract(call);
   if (entry.empty()) return;  // stop() has finished it.
   SplitLookup& lookup = *entry.mapped();
+  for (const Share& share : lookup.shares) slots_[share.slot_index].pending_id_count -= lookup.ids_per_share;
+  const auto is_cancelled = [](const Share& share) { return share.status.code == ErrorCode::kCancelled; };
+  if (!lookup.is_cancelled && std::ranges::any_of(lookup.shares, is_cancelled)) {
+    lookups_.emplace(call, entry.mapped());
+    return start_on_core(lookup);
+  }
   Status status;
   for (Share& share : lookup.shares) {
-    slots_[share.slot_index].pending_id_count -= lookup.ids_per_share;
     merge_status(status, std::move(share.status));
     if (lookup.options.generations != nullptr) lookup.options.generations->intersect_with(share.generations);
   }
@@ -223,27 +242,46 @@ void LookupDispatcher::cancel_call(CallId call) {
     return lookup->on_complete({ErrorCode::kCancelled, "the call was cancelled"});
   }
   if (lookup->core_call != 0) return engine_.core->cancel_call(lookup->core_call);
+  lookup->is_cancelled = true;
+  cancel_shares(lookup);
+}
+
+void LookupDispatcher::cancel_shares(const LookupPointer& lookup) {
+  if (lookup->pending_count == 0) return;  // Its threads may have ended.
   for (const Share& share : lookup->shares) {
     slots_[share.slot_index].thread->post_job(
         [lookup, &share](ClientCore& core, Runtime&) { core.cancel_call(share.call); });
   }
 }
 
+void LookupDispatcher::join_threads() {
+  for (ThreadSlot& slot : slots_) {
+    if (slot.thread) add_read_statistics(joined_statistics_, slot.thread->join());
+    slot.thread.reset();
+  }
+}
+
+Callback LookupDispatcher::make_limit_handler() {
+  return [this, &loop = *engine_.loop] { loop.post([this] { suspend_threads(); }); };
+}
+
+void LookupDispatcher::suspend_threads() {
+  suspension_end_time_ = engine_.loop->get_time() + kSuspensionDuration;
+  for (const auto& [id, lookup] : lookups_) cancel_shares(lookup);
+  join_threads();
+}
+
 void LookupDispatcher::stop() {
   for (const auto& [id, lookup] : absl::btree_map<CallId, LookupPointer>(lookups_)) cancel_call(id);
-  for (ThreadSlot& slot : slots_) slot.thread.reset();
+  join_threads();
   while (!lookups_.empty()) finish_lookup(lookups_.begin()->first);
 }
 
 ClientStatistics LookupDispatcher::get_statistics() const {
   ClientStatistics totals = engine_.core->get_statistics();
+  add_read_statistics(totals, joined_statistics_);
   for (const ThreadSlot& slot : slots_) {
-    const ClientStatistics statistics = slot.thread ? slot.thread->get_statistics() : ClientStatistics{};
-    for (const auto member :
-         {&ClientStatistics::requested_rows, &ClientStatistics::cache_hits, &ClientStatistics::symbols_read,
-          &ClientStatistics::busy_replies, &ClientStatistics::hedged_reads,
-          &ClientStatistics::decode_failures, &ClientStatistics::datagram_reads})
-      totals.*member += statistics.*member;
+    if (slot.thread) add_read_statistics(totals, slot.thread->get_statistics());
   }
   return totals;
 }

@@ -13,7 +13,8 @@ namespace batchstore::client {
 void merge_status(Status& total, Status status);
 
 // All methods and callbacks run on the thread of `engine`. A lookup thread never waits for that one, and a
-// lookup for which no thread can be had runs on the engine's core.
+// lookup for which no thread can be had runs on the engine's core. The threads compete with that core for
+// descriptors and connections, so they all end when any of them, or the core, reaches a limit on those.
 class LookupDispatcher final : public StoredRowReader {
  public:
   explicit LookupDispatcher(ClientEngine& engine);
@@ -47,18 +48,28 @@ class LookupDispatcher final : public StoredRowReader {
   Duration sum_cpu_times() const;
   // Returns the indexes of the first `thread_count` slots, by rising load.
   std::vector<size_t> rank_slots(size_t thread_count);
-  // Makes the threads that `split` prefers connect, and returns whether they all have.
+  // Makes the threads that `split` prefers connect, and returns false if a lookup may wait for one.
   bool require_threads(const LookupSplit& split);
   void start_waiting_lookups();
   void start_shares(const LookupPointer& lookup);
   void post_share(const LookupPointer& lookup, uint32_t share_index);
+  void start_on_core(SplitLookup& lookup);
   void finish_lookup(CallId call);
+  void cancel_shares(const LookupPointer& lookup);
+  // The shares must have been cancelled.
+  void join_threads();
+  // The result may run on any thread.
+  Callback make_limit_handler();
+  // Ends the threads for a while. Their lookups start again on the core.
+  void suspend_threads();
 
   ClientEngine& engine_;
   SplitPolicy policy_;
   std::vector<ThreadSlot> slots_;
   absl::btree_map<CallId, LookupPointer> lookups_;  // Those that are not calls of the core alone.
   CallId next_id_ = CallId{1} << 63U;               // Above those of the core.
+  Duration suspension_end_time_ = Duration::min();
+  ClientStatistics joined_statistics_;  // Of the threads that have ended.
 };
 
 }  // namespace batchstore::client

@@ -12,10 +12,12 @@ Duration read_cpu_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-std::unique_ptr<LookupThread> LookupThread::start(const ClientEngine& parent) {
+std::unique_ptr<LookupThread> LookupThread::start(const ClientEngine& parent, Callback on_connection_limit) {
   try {
     auto engine = ClientEngine::create(parent.access, parent.options, 0, parent.cache_memory);
-    return engine.ok() ? std::make_unique<LookupThread>(std::move(*engine)) : nullptr;
+    if (!engine.ok()) return nullptr;
+    (*engine)->core->set_connection_limit_handler(std::move(on_connection_limit));
+    return std::make_unique<LookupThread>(std::move(*engine));
   } catch (const std::system_error&) {
     return nullptr;
   } catch (const std::bad_alloc&) {
@@ -30,8 +32,13 @@ LookupThread::LookupThread(std::unique_ptr<ClientEngine> engine)
 }
 
 LookupThread::~LookupThread() {
+  if (thread_.joinable()) join();
+}
+
+ClientStatistics LookupThread::join() {
   engine_->loop->post([this] { engine_->loop->stop(); });
   thread_.join();
+  return engine_->core->get_statistics();
 }
 
 void LookupThread::connect(Callback on_connected) {

@@ -14,11 +14,15 @@ class LookupThread {
   using Job = absl::AnyInvocable<void(ClientCore& core, Runtime& runtime)>;
 
   // Returns null if the process lacks the memory, a descriptor or a thread. `parent` must outlive the result.
-  static std::unique_ptr<LookupThread> start(const ClientEngine& parent);
+  // `on_connection_limit` runs on the new thread. See ClientCore::set_connection_limit_handler.
+  static std::unique_ptr<LookupThread> start(const ClientEngine& parent, Callback on_connection_limit);
 
   explicit LookupThread(std::unique_ptr<ClientEngine> engine);
-  // Runs the posted jobs, which must have ended or cancelled their calls, and joins the thread.
   ~LookupThread();
+
+  // Runs the posted jobs, which must have ended or cancelled their calls, joins the thread, and returns its
+  // final totals. Only the destructor may follow.
+  ClientStatistics join();
 
   // Starts to learn the cluster's layout, unless that is known or an attempt is in progress. If the attempt
   // succeeds, `on_connected` runs on this object's thread.
