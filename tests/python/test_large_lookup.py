@@ -9,6 +9,7 @@ from pathlib import Path
 import batchstore
 import numpy as np
 import pytest
+from support.local_cluster import TOLERANT_TIMING, Cluster, find_free_ports
 
 
 def read_clocks():
@@ -89,3 +90,25 @@ def test_lookup_threads_follow_the_changes_of_a_table(client, create_table):
     client.drop_table(snapshot.name)
     with pytest.raises(batchstore.NotFoundError):
         snapshot.get(ids)
+
+
+def test_a_huge_lookup_succeeds_after_all_nodes_have_moved_while_its_thread_was_idle():
+    ids = np.arange(HUGE_ID_COUNT) % 100
+    with (
+        batchstore.LocalCluster(3, read_budget=0, arguments=TOLERANT_TIMING) as local_cluster,
+        local_cluster.connect(timeout=60) as client,
+    ):
+        table = create_numbered_table(lambda **options: client.create_table("items", **options))
+        for _ in range(5):  # The first may run before a lookup thread has connected.
+            table.get(ids)
+        cluster = Cluster(local_cluster.directory)
+        for role in ("coordinator", "server"):
+            nodes = cluster.list_nodes(role=role)
+            cluster.run_command("down")
+            config = cluster.cluster_file.read_text()
+            for node, port in zip(nodes, find_free_ports(len(nodes)), strict=True):
+                config = config.replace(f'"{node["address"]}"', f'"127.0.0.1:{port}"')
+            cluster.cluster_file.write_text(config)
+            cluster.run_command("up")
+            table.get(range(100))
+        assert (table.get(ids)[:, 0] == ids).all()

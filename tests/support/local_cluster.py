@@ -4,9 +4,11 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -47,6 +49,12 @@ def wait_until(get_value: Callable[[], Value], description: str, timeout_seconds
         assert time.monotonic() < deadline, f"timeout after {timeout_seconds} s waiting until {description}"
         time.sleep(0.05)
     return value
+
+
+def find_free_ports(count: int) -> list[int]:
+    with ExitStack() as stack:
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [server.getsockname()[1] for server in servers]
 
 
 class Cluster:

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from support.local_cluster import REPOSITORY, run_batchstore, wait_until
+from support.local_cluster import REPOSITORY, find_free_ports, run_batchstore, wait_until
 
 CEPH_DIRECTORY = REPOSITORY / ".venv/ceph/usr"  # `./run test` unpacks the monitor and the OSD here.
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
@@ -45,12 +45,6 @@ rgw_frontends = beast endpoint=127.0.0.1:{gateway_port}
 public_addr = 127.0.0.1
 cluster_addr = 127.0.0.1
 """
-
-
-def find_free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [server.getsockname()[1] for server in servers]
 
 
 def is_listening(port: int) -> bool:

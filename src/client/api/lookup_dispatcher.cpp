@@ -114,6 +114,7 @@ CallId LookupDispatcher::get_rows(std::span<const TableRows> lookups, const Look
                                   const LookupSplit& split, Duration deadline, StatusCallback on_complete) {
   if (split.thread_count == 0)
     return engine_.core->get_rows(lookups, options, deadline, std::move(on_complete));
+  follow_coordinators();
   const auto lookup = std::make_shared<SplitLookup>();
   lookup->id = next_id_++;
   lookup->tables.assign(lookups.begin(), lookups.end());
@@ -153,7 +154,7 @@ bool LookupDispatcher::require_threads(const LookupSplit& split) {
     ThreadSlot& slot = slots_[index];
     if (slot.is_connected()) continue;
     has_all_threads = false;
-    if (!slot.thread) slot.thread = LookupThread::start(engine_, make_limit_handler());
+    if (!slot.thread) slot.thread = LookupThread::start(engine_, thread_access_, make_limit_handler());
     if (slot.thread)
       slot.thread->connect([this] { engine_.loop->post([this] { start_waiting_lookups(); }); });
   }
@@ -255,10 +256,22 @@ void LookupDispatcher::cancel_shares(const LookupPointer& lookup) {
 }
 
 void LookupDispatcher::join_threads() {
+  for (const auto& [id, lookup] : lookups_) cancel_shares(lookup);
   for (ThreadSlot& slot : slots_) {
     if (slot.thread) add_read_statistics(joined_statistics_, slot.thread->join());
     slot.thread.reset();
   }
+}
+
+void LookupDispatcher::follow_coordinators() {
+  const std::vector<NodeConfig>& coordinators = engine_.core->get_config().coordinators;
+  if (std::ranges::equal(coordinators, thread_access_->config.coordinators, {}, &NodeConfig::address,
+                         &NodeConfig::address))
+    return;
+  auto access = std::make_shared<ClusterAccess>(*thread_access_);
+  access->config.coordinators = coordinators;
+  thread_access_ = std::move(access);
+  join_threads();
 }
 
 Callback LookupDispatcher::make_limit_handler() {
@@ -267,7 +280,6 @@ Callback LookupDispatcher::make_limit_handler() {
 
 void LookupDispatcher::suspend_threads() {
   suspension_end_time_ = engine_.loop->get_time() + kSuspensionDuration;
-  for (const auto& [id, lookup] : lookups_) cancel_shares(lookup);
   join_threads();
 }
 

@@ -56,14 +56,17 @@ class LookupDispatcher final : public StoredRowReader {
   void start_on_core(SplitLookup& lookup);
   void finish_lookup(CallId call);
   void cancel_shares(const LookupPointer& lookup);
-  // The shares must have been cancelled.
+  // Each lookup that is in progress on them, and is not cancelled, starts again on the core.
   void join_threads();
+  // An idle thread follows no change of the cluster, so it may know none of the present addresses. Replaces
+  // the threads if the core has learned of other coordinators than those from which they started.
+  void follow_coordinators();
   // The result may run on any thread.
   Callback make_limit_handler();
-  // Ends the threads for a while. Their lookups start again on the core.
   void suspend_threads();
 
   ClientEngine& engine_;
+  std::shared_ptr<const ClusterAccess> thread_access_ = engine_.access;
   SplitPolicy policy_;
   std::vector<ThreadSlot> slots_;
   absl::btree_map<CallId, LookupPointer> lookups_;  // Those that are not calls of the core alone.

@@ -12,9 +12,11 @@ Duration read_cpu_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-std::unique_ptr<LookupThread> LookupThread::start(const ClientEngine& parent, Callback on_connection_limit) {
+std::unique_ptr<LookupThread> LookupThread::start(const ClientEngine& parent,
+                                                  std::shared_ptr<const ClusterAccess> access,
+                                                  Callback on_connection_limit) {
   try {
-    auto engine = ClientEngine::create(parent.access, parent.options, 0, parent.cache_memory);
+    auto engine = ClientEngine::create(std::move(access), parent.options, 0, parent.cache_memory);
     if (!engine.ok()) return nullptr;
     (*engine)->core->set_connection_limit_handler(std::move(on_connection_limit));
     return std::make_unique<LookupThread>(std::move(*engine));

@@ -15,7 +15,9 @@ class LookupThread {
 
   // Returns null if the process lacks the memory, a descriptor or a thread. `parent` must outlive the result.
   // `on_connection_limit` runs on the new thread. See ClientCore::set_connection_limit_handler.
-  static std::unique_ptr<LookupThread> start(const ClientEngine& parent, Callback on_connection_limit);
+  static std::unique_ptr<LookupThread> start(const ClientEngine& parent,
+                                             std::shared_ptr<const ClusterAccess> access,
+                                             Callback on_connection_limit);
 
   explicit LookupThread(std::unique_ptr<ClientEngine> engine);
   ~LookupThread();
