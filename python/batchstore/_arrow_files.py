@@ -1,6 +1,7 @@
 """Finds and opens Parquet and Arrow files, on the local file system or through fsspec."""
 
 import contextlib
+import fnmatch
 import functools
 import glob
 import importlib
@@ -53,27 +54,53 @@ def _resolve_url(url: str, storage_options: StorageOptions) -> tuple[Any, str]:
     return file_system, path
 
 
-def _is_data_file(path: str, directory: str) -> bool:
+def is_file_set(path: object) -> bool:
+    """Directories, globs and URLs, of which only Parquet and Arrow are imported."""
+    if not isinstance(path, str | os.PathLike) or Path(path).suffix.lower() in (".npy", ".safetensors"):
+        return False
+    return is_url(path) or Path(path).is_dir() or (glob.has_magic(str(path)) and not Path(path).exists())
+
+
+def _is_hidden(name: str) -> bool:
     """Spark and Hadoop put _SUCCESS, _temporary/ and .crc files beside the parts."""
-    return not any(name.startswith(("_", ".")) for name in PurePosixPath(path).relative_to(directory).parts)
+    return name.startswith(("_", "."))
+
+
+def _is_data_path(path: str, pattern: str) -> bool:
+    """A hidden name must match a component of `pattern` that is hidden too."""
+    hidden_patterns = list(filter(_is_hidden, PurePosixPath(pattern).parts))
+    return all(
+        any(name == each or fnmatch.fnmatchcase(name, each) for each in hidden_patterns)
+        for name in filter(_is_hidden, PurePosixPath(path).parts)
+    )
+
+
+def _walk_files(path: Path) -> Iterator[Path]:
+    """Unlike rglob, it omits no linked or unreadable directory, and no broken link."""
+    if not path.is_dir():
+        yield path
+        return
+    for child in path.iterdir():
+        if not _is_hidden(child.name):
+            yield from _walk_files(child)
 
 
 def _list_local_files(path: Path) -> list[InputFile]:
-    paths = []
-    for match in [path] if path.exists() else map(Path, glob.glob(str(path), recursive=True)):  # noqa: PTH207
-        paths += [
-            each for each in match.rglob("*") if each.is_file() and _is_data_file(str(each), str(match))
-        ]
-        paths += [match] if not match.is_dir() else []
+    matches = [str(path)] if path.exists() else glob.glob(str(path), recursive=True)  # noqa: PTH207
+    names = {
+        str(file) for match in matches if _is_data_path(match, str(path)) for file in _walk_files(Path(match))
+    }
     open_file = import_dependency("pyarrow").OSFile
-    return [InputFile(name, functools.partial(open_file, name)) for name in sorted(set(map(str, paths)))]
+    return [InputFile(name, functools.partial(open_file, name)) for name in sorted(names)]
 
 
 def _list_remote_files(url: str, storage_options: StorageOptions) -> list[InputFile]:
     file_system, pattern = _resolve_url(url, storage_options)
     paths = set()
     for match in file_system.glob(pattern) if glob.has_magic(pattern) else [pattern]:
-        paths |= {path for path in file_system.find(match) if _is_data_file(path, match) and path[-1] != "/"}
+        paths |= {
+            path for path in file_system.find(match) if _is_data_path(path, pattern) and path[-1] != "/"
+        }
 
     def open_file(path: str) -> Any:
         # The readers alternate between columns, so fsspec's read-ahead would fetch most bytes several times.

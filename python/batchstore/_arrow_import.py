@@ -138,9 +138,11 @@ class ArrowSpool:
         reader = import_dependency("pyarrow.parquet").ParquetFile(
             file, buffer_size=_BATCH_BYTES, pre_buffer=False, page_checksum_verification=True
         )
+        if not reader.metadata.num_rows:
+            return  # pandas cannot infer the types of an empty part.
         self._check_schema(reader.schema_arrow)
         options = {"columns": [self._id_column, self._row_column], "use_threads": False}
-        if not self.dim and reader.metadata.num_rows:
+        if not self.dim:
             self._convert_batch(next(reader.iter_batches(1, **options)))
         yield from reader.iter_batches(self._get_batch_row_count(), **options)
 

@@ -25,7 +25,7 @@ from batchstore._arguments import (
     find_member,
 )
 from batchstore._arrays import Array, convert_ids, is_tensor
-from batchstore._arrow_files import StorageOptions
+from batchstore._arrow_files import StorageOptions, is_file_set
 from batchstore._arrow_import import is_arrow_data, is_arrow_input, spool_inputs
 from batchstore._connection import Connection
 from batchstore._output import Output
@@ -219,8 +219,11 @@ class Client(Connection):
         """
         paths = [paths] if isinstance(paths, str | os.PathLike | io.IOBase) or is_arrow_data(paths) else paths
         paths = list(paths) if isinstance(paths, Iterable) else [paths]
-        is_arrow = (id_column, row_column) != (None, None) or any(map(is_arrow_input, paths))
-        if is_arrow and (tensor or shape or part_index or part_count != 1 or order != "checked" or keys):
+        has_matrix_options = tensor or shape or part_index or part_count != 1 or order != "checked" or keys
+        is_arrow = (id_column, row_column) != (None, None) or any(
+            is_arrow_input(path) or (not has_matrix_options and is_file_set(path)) for path in paths
+        )
+        if is_arrow and has_matrix_options:
             raise InvalidArgumentError("Parquet and Arrow take no tensor, shape, part, order or keys")
         if rows is not None and not is_arrow and keys is None:
             raise InvalidArgumentError("rows is the expected key count, and needs id_column or keys")

@@ -96,6 +96,38 @@ def test_a_directory_imports_without_the_markers_of_spark(import_table, tmp_path
         assert scan_to_dict(table) == make_dict(KEYS, ROWS)
 
 
+@pytest.mark.parametrize("scheme", ["", "file://"])
+@pytest.mark.parametrize("pattern", ["", "/", "/*", "/day=*", "/**/*.parquet", "/**"])
+def test_a_partitioned_directory_imports_only_its_committed_parts(import_table, tmp_path, scheme, pattern):
+    directory = tmp_path / "_output"
+    pq.write_to_dataset(make_data().append_column("day", [np.arange(300) % 3]), directory, ["day"])
+    write_parts(directory / "_temporary", make_data(generate_keys(300, 1)))
+    (directory / "_SUCCESS").touch()
+    assert scan_to_dict(import_table(f"{scheme}{directory}{pattern}")) == make_dict(KEYS, ROWS)
+
+
+def test_a_glob_that_names_hidden_files_imports_them(import_table, tmp_path):
+    write_parts(tmp_path / "_staging", make_data())
+    assert scan_to_dict(import_table(tmp_path / "_s*/*.parquet")) == make_dict(KEYS, ROWS)
+
+
+def test_a_directory_includes_its_symbolic_links(import_table, assert_refused, tmp_path):
+    (directory := tmp_path / "table").mkdir()
+    pq.write_table(make_data()[:10], directory / "first.parquet")
+    write_parts(tmp_path / "other", make_data()[10:])
+    (directory / "day=1").symlink_to(tmp_path / "other")
+    assert scan_to_dict(import_table(directory, id_column="id")) == make_dict(KEYS, ROWS)
+    (directory / "last.parquet").symlink_to(tmp_path / "missing")
+    assert_refused(directory, "last.parquet: FileNotFoundError", id_column="id")
+
+
+def test_the_types_of_an_empty_part_are_ignored(import_table, tmp_path):
+    pattern = write_parts(tmp_path, make_data())
+    # pandas has no value from which to infer them.
+    pq.write_table(make_data(pa.array([], pa.float64()), [], pa.null()), tmp_path / "part-.parquet")
+    assert scan_to_dict(import_table(pattern)) == make_dict(KEYS, ROWS)
+
+
 def test_an_import_takes_the_options_of_a_new_table(import_table, create_table, client):
     options = {"unwritten_rows": "random", "initial_seed": 5, "initial_scale": 0.5}
     table = import_table(make_data(row_type=pa.list_(pa.float64())), dtype="float16", rows=5000, **options)
