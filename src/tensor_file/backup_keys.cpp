@@ -42,7 +42,10 @@ absl::Status read_key_changes(const BackupFile& file, std::vector<KeyAndTime>& w
     return make_invalid_argument("{}: the file is corrupt: its keys or write times have a wrong checksum",
                                  file.path.string());
   }
-  std::ranges::sort(written);
+  // An export without a snapshot can repeat a key that is deleted and created again. Its latest time stays.
+  std::ranges::sort(written, std::greater());
+  written.erase(std::ranges::unique(written, {}, &KeyAndTime::first).begin(), written.end());
+  std::ranges::reverse(written);
   std::ranges::sort(deleted);
   return absl::OkStatus();
 }

@@ -28,9 +28,9 @@ def _extract_keys(entry: torch.Tensor) -> torch.Tensor:
 
 
 def _list_keys(table: Table) -> torch.Tensor:
-    """Sorted, so that equal tables give equal entries."""
+    """Sorted, so that equal tables give equal entries. A scan can repeat a key that is created again."""
     parts = [np.frombuffer(keys, np.int64) for keys, _ in table._scan_bytes()]
-    return torch.from_numpy(np.sort(np.concatenate([np.zeros(0, np.int64), *parts])))
+    return torch.from_numpy(np.unique(np.concatenate([np.zeros(0, np.int64), *parts])))
 
 
 class KeyedContent(TableContent):

@@ -1,7 +1,7 @@
 # One CTest test, so that all cases share one cluster.
 add_executable(client_api_test client_api_test.cpp incarnation_registry_test.cpp keyed_table_test.cpp
                                split_policy_test.cpp table_binding_test.cpp)
-target_link_libraries(client_api_test PRIVATE batchstore_client GTest::gmock GTest::gtest_main)
+target_link_libraries(client_api_test PRIVATE batchstore_client batchstore_tensor_file GTest::gmock GTest::gtest_main)
 target_compile_definitions(
   client_api_test
   PRIVATE BATCHSTORE_PROGRAM="$<TARGET_FILE:batchstore>" CMAKE_PROGRAM="${CMAKE_COMMAND}"

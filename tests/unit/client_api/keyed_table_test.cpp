@@ -8,6 +8,7 @@
 
 #include "batchstore/client.h"
 #include "common/types.h"
+#include "tensor_file/table_transfer.h"
 
 namespace batchstore {
 namespace {
@@ -204,6 +205,32 @@ TEST_P(KeyedTable, CompareAndSetTakesVersionZeroForAMissingKey) {
   EXPECT_THAT(read_values(table, {1}), ElementsAre(4));
   expect_ok(table.delete_rows(Keys{1}));
   expect_ok(table.compare_and_set(1, 0, view_bytes({5})));
+}
+
+TEST_P(KeyedTable, ABackupWithoutASnapshotRestoresTheKeysThatItRepeats) {
+  const Table table = create_table(200);
+  const Keys keys = make_keys(600);
+  const Values values = make_values(keys.size());
+  expect_ok(apply_adagrad(table, keys, values));
+  expect_ok(table.put(keys, view_bytes(values)));
+  uint64_t exported_row_count = 0;
+  // The keys of closed classes move to a level that the scan has yet to read.
+  const auto recreate_keys = [&](uint64_t row_count, uint64_t) {
+    if (std::exchange(exported_row_count, row_count) != 0 || row_count == 0) return true;
+    expect_ok(table.delete_rows(keys));
+    expect_ok(apply_adagrad(table, keys, values));
+    expect_ok(table.put(keys, view_bytes(values)));
+    return true;
+  };
+  const std::filesystem::path path = directory + "/backup.safetensors";
+  expect_ok(export_table(table, path,
+                         {.on_progress = recreate_keys, .is_written_only = true, .uses_snapshot = false}));
+  EXPECT_GT(exported_row_count, 2 * keys.size());
+  const Result<Table> copy = import_files(client_, get_name() + ".copy", {&path, 1});
+  ASSERT_TRUE(copy.ok()) << copy.get_status().message;
+  EXPECT_EQ(scan_table(*copy), scan_table(table));
+  EXPECT_EQ(read_values(*copy->open_optimizer_state(OptimizerKind::kAdagrad), keys),
+            read_values(*table.open_optimizer_state(OptimizerKind::kAdagrad), keys));
 }
 
 TEST_P(KeyedTable, AFullTableRefusesKeysUntilItIsResized) {
