@@ -15,6 +15,7 @@ constexpr size_t kKeyedRowBytes = kKeyedDimension * sizeof(float);
 constexpr OptimizerKind kKeyedOptimizer = OptimizerKind::kRowWiseAdagrad;  // Its state is one element.
 constexpr size_t kMaxUnreadWrites = 5;
 constexpr uint32_t kMaxSnapshotSteps = 5;
+constexpr uint32_t kMaxExpiryCount = 4;  // Of the final check.
 
 }  // namespace
 
@@ -277,14 +278,17 @@ bool KeyedWorkload::check_keys(ClientNode& client) {
   adopt_entries();
   std::vector<Key*> keys;
   for (Key& key : keys_) keys.push_back(&key);
-  if (const auto unused_entries = check_stored_rows(client); !unused_entries.empty()) {
+  auto unused_entries = check_stored_rows(client);
+  for (uint32_t expiry_count = 1; !unused_entries.empty() && !cluster_.monitor.get_violation();
+       ++expiry_count) {
     // No row is that old, so this only frees what interrupted calls have left.
     run_step("an expiry", [&](StatusCallback on_complete) {
       start_write(client, Kind::kDelete, keys, 0, kRecoveryTimeout, std::move(on_complete));
     });
     // The swap of a call that has timed out can still commit, and add another such entry.
-    for (const auto& [row, key] : check_stored_rows(client)) {
-      if (unused_entries.contains(row))
+    const auto earlier_entries = std::exchange(unused_entries, check_stored_rows(client));
+    for (const auto& [row, key] : unused_entries) {
+      if (earlier_entries.contains(row) || expiry_count == kMaxExpiryCount)
         cluster_.monitor.report_violation(
             fmt::format("an expiry has left the entry of key {} without a row", key));
     }
