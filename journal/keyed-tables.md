@@ -72,6 +72,9 @@ A separate index table with large pages would reach about 1.4 with today's heade
 
 - Scans read each batch in one lookup. At a read budget of 1,000 and a timeout of 3 s, counting 20,000 keys failed. They now size their lookups as exports do.
 - The simulator first required that an expiry leaves no entry without a row. About 1 seed in 2,500 failed: with a limit of two unstable commits, the swap of a call that had timed out committed after the expiry's read.
-  The check now follows the entries that existed before it.
+  The check now follows the entries that existed before it, and repeats the expiry until none is left.
+- A handle's levels were taken to be a prefix of the current ones. After a cold copy had undone a resize to 1,000 keys and another client had resized to 5,000, an old handle found 550 of 3,000 keys.
+  Its 1,000 acknowledged puts were invisible to others and destroyed 260 of their keys. The check of extents now covers the levels.
+- Deleting rows was taken to be a remedy for a full table. After one put of 50,000 keys into a table for 1,000, all classes were closed, and the emptied table held only the 450 keys of its last level.
 
 Of nine planted bugs, the random workload found eight, each in 7 to 59 of 60 keyed seeds. It missed a state that survives a deletion and a creation in one batch, which a unit test now covers.

@@ -138,4 +138,8 @@ void extend_index(TableSpec& table, uint64_t key_count) {
   if (last_count < page_count) table.index_page_counts.push_back(std::max(page_count, 2 * last_count));
 }
 
+uint64_t get_min_extending_key_count(const TableSpec& table) {
+  return table.index_page_counts.back() / 2 * get_page_capacity(table) * kPageLoadPercent / 100 + 1;
+}
+
 }  // namespace batchstore

@@ -14,6 +14,7 @@ namespace batchstore {
 inline constexpr uint32_t kMaxPageCapacity = 64;
 inline constexpr uint32_t kKeyClassCount = 16;
 inline constexpr uint32_t kImportedLevelCount = 2;
+inline constexpr uint32_t kInitialLevelCount = 4;  // Resizes add the others.
 inline constexpr size_t kPageHeaderBytes = 16;
 
 // Returns the number of entries of each index page.
@@ -106,5 +107,8 @@ void create_index(TableSpec& table, uint64_t imported_key_count);
 
 // Adds the levels that `key_count` keys need to index_page_counts.
 void extend_index(TableSpec& table, uint64_t key_count);
+
+// Returns the least key count for which extend_index adds levels.
+uint64_t get_min_extending_key_count(const TableSpec& table);
 
 }  // namespace batchstore

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "placement/key_layout.h"
 
 namespace batchstore {
 namespace {
@@ -170,6 +171,11 @@ uint64_t hash_extents(const TableSpec& table, uint64_t row_count) {
   for (const TableExtent& extent : table.extents) {
     if (extent.first_row >= row_count) break;
     hash = mix_bits(hash + extent.first_row) + hash_bytes(std::as_bytes(std::span(extent.lane_groups)));
+  }
+  if (table.index_page_counts.size() <= kInitialLevelCount / 2) return hash;
+  const KeyLayout layout(table);
+  for (const KeyLayout::Level& level : layout.get_levels().subspan(kInitialLevelCount)) {
+    if (level.first_page_row < row_count) hash = mix_bits(hash + level.page_count);
   }
   return hash;
 }

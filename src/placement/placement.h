@@ -86,7 +86,8 @@ std::vector<GroupId> assign_shards(TableId table, uint32_t group_count);
 // Raises the row count. The added rows are spread over `groups`.
 void grow_table(TableSpec& table, uint64_t row_count, const std::vector<GroupId>& groups);
 
-// Two entries of one table that both have `row_count` rows store them alike if this hash is equal.
+// Two entries of one table that both have `row_count` rows store them alike, and in the same levels of a
+// keyed table's index, if this hash is equal.
 uint64_t hash_extents(const TableSpec& table, uint64_t row_count);
 
 }  // namespace batchstore

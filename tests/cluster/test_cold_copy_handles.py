@@ -150,3 +150,22 @@ def test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded(
     assert not interruptions
     assert row_counts[-1] < len(ids)
     assert (imported.get(ids) == 1).all()
+
+
+def test_keyed_handles_use_the_index_of_the_current_history(cluster, client):
+    table, keys = client.create_table("ads", 100, 1, key_type="uint64"), np.arange(4000)
+    take_cold_copy(cluster)
+    table.resize(1000)
+    reader, scanner, writer = (client.open_table("ads") for _ in range(3))
+    restore_cold_copy(cluster)
+    current = client.open_table("ads")
+    current.resize(5000)
+    current.put(keys[:3000], keys[:3000, None])
+    client.accept_restores()
+
+    np.testing.assert_array_equal(reader.get(keys[:3000])[:, 0], keys[:3000])
+    assert scanner.count_rows() == 3000
+    for key in keys[3000:3020]:  # The client has cached pages with the row ids that `writer` expects.
+        writer.put(key, [key])
+    writer.put(keys[3000:], keys[3000:, None])
+    np.testing.assert_array_equal(current.get(keys)[:, 0], keys)

@@ -2,6 +2,7 @@
 
 import datetime
 import pickle
+import re
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -172,6 +173,30 @@ def test_a_full_table_names_the_remedy_and_loses_no_key(create_keyed_table):
     table.put(keys[~is_written], rows[~is_written])
     assert_array_equal(table.get(keys), rows)
     assert (table.count_rows(), table.row_count) == (len(keys), len(keys))
+
+
+@pytest.fixture
+def emptied_table(create_table):
+    """Has been offered 50 times its expected key count, which closes all classes."""
+    table = create_table(1000, key_type="uint64")
+    with pytest.raises(batchstore.TableFullError):
+        table.put(generate_keys(50_000), np.ones((50_000, 4)))
+    table.delete_stale_rows(0)
+    return table
+
+
+def test_the_resize_that_the_error_names_adds_room(emptied_table):
+    keys, rows = generate_keys(900, 1), make_matrix(900, 4)
+    with pytest.raises(batchstore.TableFullError, match=r"at least \d+") as error:
+        emptied_table.put(keys, rows)
+    emptied_table.resize(int(re.search(r"at least (\d+)", str(error.value))[1]))
+    emptied_table.put(keys, rows)
+    assert scan_to_dict(emptied_table) == make_dict(keys, rows)
+
+
+@pytest.mark.xfail(strict=True, raises=batchstore.TableFullError, reason="closed classes never open again")
+def test_an_emptied_table_holds_its_expected_key_count(emptied_table):
+    emptied_table.put(generate_keys(1000, 1), make_matrix(1000, 4))
 
 
 def test_a_scan_bounds_its_batches(create_keyed_table):

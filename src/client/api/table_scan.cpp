@@ -81,7 +81,9 @@ class EntryScanner {
 
   // Requires get_cursor(). A key may lack its row, and the row may have another key by now.
   Status read_batch() {
-    if (cursor_.level >= KeyLayout(*table_.binding->get_spec()).get_levels().size()) {  // After a resize.
+    // A resize has added the level. The handle may lack it, or have one that a cold copy has discarded.
+    if (cursor_.level >= KeyLayout(*table_.binding->get_spec()).get_levels().size() ||
+        (cursor_.level >= kInitialLevelCount && cursor_.page == 0)) {
       if (Status status = client::refresh_binding(*table_.client, *table_.binding).get_status(); !status.ok())
         return status;
     }

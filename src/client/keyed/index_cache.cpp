@@ -7,6 +7,12 @@ size_t IndexCache::count_bytes(const VersionedPage& page) {
   return (sizeof(PageId) + sizeof(Entry)) * 3 / 2 + 2 * sizeof(PageId) + page.page.get_keys().size_bytes();
 }
 
+uint64_t IndexCache::get_index_id(const TableSpec& table) {
+  uint64_t id = table.get_origin_id();
+  for (const uint64_t page_count : table.index_page_counts) id = mix_bits(id + page_count);
+  return id;
+}
+
 const VersionedPage* IndexCache::find_page(uint64_t table, uint64_t page_row) {
   const auto entry = entries_.find(PageId{table, page_row});
   if (entry == entries_.end()) return nullptr;

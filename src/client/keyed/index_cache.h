@@ -20,7 +20,10 @@ class IndexCache {
  public:
   explicit IndexCache(size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // `table` is a TableSpec::get_origin_id(). The result is valid until the next store_page.
+  // Identifies a table and its levels. After a cold copy has undone a resize, another may add other levels.
+  static uint64_t get_index_id(const TableSpec& table);
+
+  // `table` is a get_index_id(). The result is valid until the next store_page.
   const VersionedPage* find_page(uint64_t table, uint64_t page_row);
   // Keeps the cached page if that is a later version of the same incarnation.
   void store_page(uint64_t table, uint64_t page_row, VersionedPage page);

@@ -13,9 +13,9 @@ size_t KeyedCall::get_slice_size(const TableSpec& table) {
 Status KeyedCall::make_table_full_status(const TableSpec& table, uint64_t key) {
   return {
       ErrorCode::kTableFull,
-      fmt::format("table '{}' has no room for key {}, because it has outgrown its expected key count of {}; "
-                  "resize it to above its key count, or delete rows",
-                  table.name, key, table.expected_key_count)};
+      fmt::format("table '{}' has no room for key {}, because it has or had more keys than the expected {}; "
+                  "resize it to at least {}, and to above its key count",
+                  table.name, key, table.expected_key_count, get_min_extending_key_count(table))};
 }
 
 Status KeyedCall::make_missing_key_status(const TableSpec& table, uint64_t key) {

@@ -61,11 +61,10 @@ void KeyedLookupCall::start_slice(Lookup& lookup) {
   lookup.slice_end += size;
   if (get_context().options.deduplicate)
     lookup.repeats = RepeatIndex(lookup.keys.subspan(lookup.slice_begin, size));
-  const uint64_t table = lookup.table.get_origin_id();
   const auto find_cached_row = [&](uint64_t key) -> std::optional<uint64_t> {
     for (uint32_t level = 0; level < lookup.layout.get_levels().size(); ++level) {
       const KeyPosition position = lookup.layout.locate_key(key, level);
-      const VersionedPage* const cached = get_cache().find_page(table, position.page_row);
+      const VersionedPage* const cached = get_cache().find_page(lookup.index_id, position.page_row);
       if (cached == nullptr) break;
       if (const std::optional<uint32_t> entry = cached->page.find_entry(key))
         return lookup.layout.get_data_row(level, position.page_row, cached->page, *entry);
@@ -158,7 +157,7 @@ void KeyedLookupCall::handle_page(Lookup& lookup, const Read& read, Bytes stored
   }
   // The range of several tables begins at the latest of their incarnations, which names none of the others.
   const bool is_own_incarnation = lookups_.size() == 1 || generations_.first == table.incarnation;
-  get_cache().store_page(table.get_origin_id(), read.row,
+  get_cache().store_page(lookup.index_id, read.row,
                          {std::move(page), version, is_own_incarnation ? generations_.first : UINT64_MAX});
 }
 

@@ -37,6 +37,7 @@ class KeyedLookupCall final : public KeyedCall {
     MutableBytes rows;
     std::span<uint64_t> versions;
     KeyLayout layout;
+    uint64_t index_id = IndexCache::get_index_id(table);
     size_t slice_begin = 0;
     size_t slice_end = 0;
     RepeatIndex repeats;

@@ -78,7 +78,7 @@ KeyedWriteCall::Location KeyedWriteCall::locate_key(uint64_t key) const {
       location.page = known->second ? &*known->second : nullptr;
       location.is_fresh = location.page != nullptr;
     } else {
-      location.page = get_cache().find_page(table_->spec.get_origin_id(), location.position.page_row);
+      location.page = get_cache().find_page(index_id_, location.position.page_row);
     }
     if (location.page != nullptr && location.page->incarnation != write_.incarnation) location.page = nullptr;
     if (location.page == nullptr) return location;
@@ -194,7 +194,7 @@ void KeyedWriteCall::add_data_write(const Item& item, const Location& location, 
 }
 
 void KeyedWriteCall::record_page(uint64_t page_row, VersionedPage page) {
-  get_cache().store_page(table_->spec.get_origin_id(), page_row, page);
+  get_cache().store_page(index_id_, page_row, page);
   std::optional<VersionedPage>& known = pages_[page_row];
   if (!known || known->version < page.version) known = std::move(page);
 }

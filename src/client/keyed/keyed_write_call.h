@@ -72,6 +72,7 @@ class KeyedWriteCall final : public KeyedCall {
   ClientCore& core_;
   const std::shared_ptr<const TableContext> table_;
   const KeyLayout layout_;
+  const uint64_t index_id_ = IndexCache::get_index_id(table_->spec);
   const KeyedWrite write_;
   const size_t value_bytes_;
   size_t slice_end_ = 0;
