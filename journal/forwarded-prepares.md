@@ -46,6 +46,19 @@ A forwarder holds datagrams for up to 32 ms. Below 500 deltas per second and ser
 **Failures.** A forwarder only delays or loses messages, which the protocol and its model already allow. One that stalls holds up 8 holders, and a commit may skip 12. That is why shorter codes do not forward.
 The first version reported the holders behind a silent forwarder as stalled, and a scripted write then failed. A primary now reports only those that it has sent to itself, or that lag anyway.
 
+A large call first waited 2 s for a silent forwarder, since a saturated group also answers late. Now the timeout falls to 132 ms, or twice the slowest recent reply, once half of the holders have answered.
+A forwarder that answered only for itself counted as alive, and delayed every call; it is now avoided too.
+
+**Why the model needs no forwarder.** These are the ways in which it differs from a link:
+
+| A forwarder | Why that is safe |
+|---|---|
+| Lowers `applied_index` to the minimum of a batch | A lower index only makes the holder refuse, or treat the delta as possibly absorbed. |
+| Sends by its own view, which may have another server at a position | A new member refuses an index from before it joined. The reply names the server and its `reachable_epoch`, and the primary compares both with its view. The forwarder resets a link when the position changes. |
+| Forwards a unit that it refuses itself | Each holder checks the unit's epoch, which is under the unit's hash. |
+| Renames the units | Reply ids and sequences are valid on one connection, which a restart of either end closes. |
+| Answers for others | It is an authenticated node of the same group, and the fault model trusts those. Its own refusals count for no commit. |
+
 ## CPU time: the target is missed
 
 Uniform bulk puts on 225 servers, on 4 cores of a VM at a load average of 100 to 330, on tmpfs, with a `checkpoint_log_bytes` of 4 MiB. Each cell has two runs of one cluster. They include the heartbeats, which weigh much at these rates.

@@ -64,7 +64,7 @@ The figures are in ms. The slowest write leaves out the first second, and the re
 In the last case about 30,000 lookups failed at a timeout of 2 s. Pacing may add to the write latency whenever lookups saturate the CPUs, as in the last case and after
 a takeover; no run without it was made.
 
-## Open: lookups beside large calls
+## Lookups beside large calls
 
 The pacer spaces only single-row calls. The runs below had 225 servers on 4 cores of a busy VM, lookups of 5,000 rows/s from 2 clients, and uniform puts of 4 KiB rows offered at 900 to 1,200 per second.
 The lookups alone had a p99 of 11 to 17 ms. The experiment gave each primary one row per interval, at its own phase, and was not kept.
@@ -75,5 +75,23 @@ The lookups alone had a p99 of 11 to 17 ms. The experiment gave each primary one
 | At most 450 rows/s, about half the capacity | 2,800; 10,700 |
 | At most 225 rows/s | 114 |
 
-**The seconds are spent in the client's own queue.** In the run with 5,800 ms, a plan took 6 ms at the median and the reads 23, with a p99 of 606. The likely cause is that the lookups' window shrinks from a delay of 100 ms, and the
-writes' only from 250 ms and never below 2 MiB, so the lookups always yield first. Pacing alone costs three quarters of the write rate and still misses the bound.
+Pacing alone costs three quarters of the write rate and still misses the bound. Most of the seconds were in `client_queue`, which has two causes.
+
+**The client's window collapses.** A trace showed it fall from 512 to 16 rows within 3 s, and stay there with one lookup in progress. Its reads queued for 200 to 400 ms, against a target of 100.
+The writes caused that delay, and their window never falls below 2 MiB, so the lookups always yielded.
+
+**The client's thread lacks CPU time** if it shares the cores with 225 runnable servers. With the delay ignored, the window stayed above the rows in progress, but the thread ran only every 0.3 to 1 s, and the p99 was still 2.6 to 4.9 s.
+No flow control helps that. The next runs therefore gave the lookup client its own core, and the servers and the writer three. Puts were offered at 1,200 rows/s for 5 s, on one cluster.
+
+| window | lookup p99, ms | of that, `client_queue` |
+|---|---|---|
+| Follows the delay | 18,088 (the first puts, which open the links); 322; 3,850 | 17,695; 64; 3,752 |
+| Ignores the delay | 367; 1,630; 469 | 55; 47; 18 |
+
+| Option | Verdict |
+|---|---|
+| A larger minimum window | Rejected by reasoning: it multiplies the queue when hundreds of clients overload the servers with lookups. |
+| The client infers the cause | At its minimum window, other clients' lookups and writes look the same. |
+| **Each reply says whether its server logs over four deltas per read** | The target is then a quarter of the timeout. The flag clears once the reads are a fifth of the work, so lookups cannot overload a server through it. Timeouts, BUSY and the backlog still shrink the window. |
+
+The reads themselves still wait for the servers' cores, so the latency bound is missed.

@@ -237,11 +237,13 @@ struct SymbolReply {
   ReplyCode code = ReplyCode::kOk;
   // The XOR of the row records (see row_record.h), followed by k versions if with_versions was set.
   Bytes symbol;
-  BATCHSTORE_FIELDS(tag, code, symbol)
+  // The server's recent work was mostly writes, so fewer reads would not shorten its queues.
+  bool is_write_bound = false;
+  BATCHSTORE_FIELDS(tag, code, is_write_bound, symbol)
 };
 
 // The size of a SymbolReply's frame up to the symbol's bytes.
 inline constexpr size_t kSymbolReplyHeadBytes =
-    sizeof(MessageType) + sizeof(SymbolReply::tag) + sizeof(ReplyCode) + sizeof(uint32_t);
+    sizeof(MessageType) + sizeof(SymbolReply::tag) + sizeof(ReplyCode) + sizeof(bool) + sizeof(uint32_t);
 
 }  // namespace batchstore

@@ -362,6 +362,7 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
     if (reply.code == ReplyCode::kBusy && !attempt.is_hedge) ++context_.statistics.busy_replies;
     retrier_.retry_attempt(*batch, attempt, get_read_failure(reply.code), read.source);
   } else {
+    batch->plan.timing.write_bound_surplus += reply.is_write_bound ? 1 : -1;
     const PhaseTimer::DecodeScope decode_scope(*batch->get_options().phase_timer, /*symbol_count=*/1);
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
     if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content, ends_run);

@@ -35,6 +35,7 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
           // Jitter grows with the length of the path, and must not count as a queue.
           .target_delay = std::clamp(2 * base_latency, queue_target, plan.timeout / 4),
+          .max_target_delay = plan.timeout / 4,
           .loss_margin = 2 * queue_target,
           .max_window_factor = compute_window_factor(
               limits_backlog ? plan.backlog : Duration{},
@@ -71,8 +72,11 @@ void ReadFlow::record_batch(const PlanTiming& timing) {
       std::max(timing.slowest_standing_read, timing.latency_sum / std::max<int64_t>(timing.sample_count, 1));
   const Duration queue_delay =
       timing.plan_queue_delay + std::max(latency - read_base_.get_value(), Duration{});
-  const double factor = compute_window_factor(queue_delay, timing.target_delay,
-                                              plan_base_.get_value() + read_base_.get_value());
+  // Large writes keep a minimum window, so the lookups would otherwise yield until one is left in progress.
+  const Duration target_delay =
+      timing.write_bound_surplus > 0 ? timing.max_target_delay : timing.target_delay;
+  const double factor =
+      compute_window_factor(queue_delay, target_delay, plan_base_.get_value() + read_base_.get_value());
   window_.record_completion(timing.row_count, std::min(factor, timing.max_window_factor));
   if (timing.read_count == 0) return;
   last_batch_ = timing.slowest_read;

@@ -14,6 +14,7 @@ namespace batchstore::client {
 struct PlanTiming {
   Duration plan_queue_delay{};  // Of the plan itself.
   Duration target_delay{};
+  Duration max_target_delay{};  // Applies instead if most replies say that writes cause the delay.
   // From a late read to a lost one. It ignores the base latency, whose only sample may span a takeover.
   Duration loss_margin{};
   double max_window_factor = 0;  // What the plan's backlog allows.
@@ -24,6 +25,7 @@ struct PlanTiming {
   Duration slowest_standing_read{};  // By each server's StandingLatency.
   Duration latency_sum{};
   int64_t sample_count = 0;
+  int64_t write_bound_surplus = 0;  // The replies with SymbolReply::is_write_bound, less the others.
 };
 
 class ReadFlow {

@@ -93,7 +93,7 @@ class ReadService {
   ServerStatus& status_;
   SymbolLoader& symbols_;
   CopyStore& copies_;
-  ReplySender replies_{context_.environment.runtime, context_.environment.network, replica_};
+  ReplySender replies_{context_.environment.runtime, context_.environment.network, replica_, status_};
   std::deque<Run> runs_;
   std::vector<Run*> free_runs_;
   Run* open_run_ = nullptr;  // Not submitted yet.

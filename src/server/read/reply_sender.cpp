@@ -7,12 +7,21 @@ namespace {
 
 constexpr size_t kMinPinnedBytes = 512;   // Smaller symbols are copied.
 constexpr size_t kPrefetchedBytes = 576;  // Beyond these, the hardware prefetcher keeps up with a copy.
-
-void encode_reply_head(std::byte* output, uint64_t tag, ReplyCode code, size_t symbol_bytes) {
-  wire::encode_into(output, SymbolReply::kType, tag, code, static_cast<uint32_t>(symbol_bytes));
-}
+// With this many deltas per read, half as many reads would shorten the queues by at most a tenth.
+constexpr uint64_t kWriteBoundDeltasPerRead = 4;
+// A server counts as write-bound from half of this surplus, so for up to 32 replies after its last delta.
+constexpr uint64_t kMaxWriteSurplus = 256;
 
 }  // namespace
+
+void ReplySender::encode_reply_head(std::byte* output, uint64_t tag, ReplyCode code, size_t symbol_bytes) {
+  write_surplus_ += status_.deltas_prepared - std::exchange(counted_delta_count_, status_.deltas_prepared);
+  write_surplus_ =
+      std::clamp(write_surplus_, kWriteBoundDeltasPerRead, kMaxWriteSurplus) - kWriteBoundDeltasPerRead;
+  wire::encode_into(output, SymbolReply::kType, tag, code,
+                    /*is_write_bound=*/write_surplus_ >= kMaxWriteSurplus / 2,
+                    static_cast<uint32_t>(symbol_bytes));
+}
 
 SplitFrame& ReplySender::add_frame(Destination destination, uint64_t tag, ReplyCode code,
                                    size_t symbol_bytes) {

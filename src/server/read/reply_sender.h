@@ -6,6 +6,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/read_messages.h"
+#include "protocol/status_messages.h"
 #include "server/state/replica.h"
 
 namespace batchstore {
@@ -19,8 +20,11 @@ class ReplySender {
     bool operator==(const Destination&) const = default;
   };
 
-  ReplySender(Runtime& runtime, Network& network, Replica& replica)
-      : network_(network), replica_(replica), timer_(runtime.create_timer([this] { flush_replies(); })) {}
+  ReplySender(Runtime& runtime, Network& network, Replica& replica, const ServerStatus& status)
+      : network_(network),
+        replica_(replica),
+        status_(status),
+        timer_(runtime.create_timer([this] { flush_replies(); })) {}
 
   // Copies `symbol`.
   void add_reply(Destination destination, uint64_t tag, ReplyCode code, Bytes symbol);
@@ -32,11 +36,16 @@ class ReplySender {
  private:
   using ReplyHead = std::array<std::byte, kSymbolReplyHeadBytes>;
 
+  void encode_reply_head(std::byte* output, uint64_t tag, ReplyCode code, size_t symbol_bytes);
   // Appends a frame without a body, after a flush if the reply does not fit with the others.
   SplitFrame& add_frame(Destination destination, uint64_t tag, ReplyCode code, size_t symbol_bytes);
 
   Network& network_;
   Replica& replica_;
+  const ServerStatus& status_;
+  // The logged deltas less a multiple of the replies, within bounds. See SymbolReply::is_write_bound.
+  uint64_t write_surplus_ = 0;
+  uint64_t counted_delta_count_ = 0;
   std::unique_ptr<Timer> timer_;
   Destination destination_;
   size_t byte_count_ = 0;

@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -91,6 +93,27 @@ TEST_P(SaturatingWrites, DelayNoLookupBeyondItsBound) {
   run_for(100ms);
   const Duration latency = measure_lookup();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, kBound), "kBound");
+  run_for(kWriteTimeout);
+}
+
+// The lookups would take a hundredth of the CPU time, so no smaller window shortens the servers' queue.
+TEST_P(SaturatingWrites, LeaveLookupsTheirThroughput) {
+  constexpr int64_t kLookupCount = 400;
+  bool is_writing = true;
+  std::function<void()> repeat_call = [&] {
+    if (is_writing) start_call(repeat_call);
+  };
+  for (int count = 0; count < 2; ++count, run_for(500ms)) repeat_call();
+  std::vector<PendingCall> lookups;
+  for (int64_t index = 0; index < kLookupCount; ++index, run_for(25ms)) {
+    std::vector<int64_t> ids(8);
+    std::iota(ids.begin(), ids.end(), index * std::ssize(ids));
+    lookups.push_back(start_read(ids, /*client=*/1));
+  }
+  const auto is_complete = [](const PendingCall& call) { return call->has_value(); };
+  EXPECT_GT(std::ranges::count_if(lookups, is_complete), kLookupCount * 2 / 3);
+  is_writing = false;
+  for (const PendingCall& lookup : lookups) EXPECT_EQ(wait_for_call(lookup), ErrorCode::kOk);
   run_for(kWriteTimeout);
 }
 
