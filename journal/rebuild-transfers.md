@@ -56,6 +56,9 @@ and compared. Digests of ranges would remove that, but replicas share only some 
 The view records the replaced server and the epoch of its replacement until the next promotion. A server whose own view is older than that epoch still has its store of that position, and has not had it back. So one
 comparison covers a server that was a spare elsewhere and one that flaps, without a timer or a leader's memory. The exchange takes two views, like a drain and a replacement, and the server catches up like any evicted one.
 
+That comparison missed a server that fails before it has stored the view of its return. In the simulator, one that lost power at that moment restarted the spare's rebuild in five of five cycles. Its second replacement now
+records an epoch that no stored view precedes.
+
 ## Dirty pages of an import
 
 Nothing waited for the writeback that an import started. It now waits once 8 MiB are in progress. Two rebuilds of 1 GB took 1.50 and 1.64 s with that, and 1.46 and 1.55 s without. Its gain on a slow disk has not been measured.

@@ -21,13 +21,23 @@ Member make_joiner(const Member& previous, Epoch epoch) {
           .replaced_server = previous.replaced_server};
 }
 
-// A chain of spares that have not finished their rebuilds replaces one server.
+// No stored view precedes it, so the replaced server never counts as returned.
+constexpr Epoch kIrreversibleReplacementEpoch = 1;
+
+// A chain of spares that have not finished their rebuilds replaces one server. If that server has had the
+// position back, it may have failed before it stored that view, so only this one can record its return.
 void replace_server(GroupView& view, Position position, ServerId server) {
   Member& member = view.members[position];
-  const bool is_first = member.replacement_epoch == 0;
-  member = {.server = server,
-            .replacement_epoch = is_first ? view.epoch : member.replacement_epoch,
-            .replaced_server = is_first ? member.server : member.replaced_server};
+  Member successor{.server = server,
+                   .replacement_epoch = member.replacement_epoch,
+                   .replaced_server = member.replaced_server};
+  if (member.replacement_epoch == 0) {
+    successor.replacement_epoch = view.epoch;
+    successor.replaced_server = member.server;
+  } else if (member.server == member.replaced_server) {
+    successor.replacement_epoch = kIrreversibleReplacementEpoch;
+  }
+  member = successor;
   view.roster_epoch = view.epoch;
 }
 

@@ -110,5 +110,15 @@ TEST_F(ReturningServer, DisplacesASpareOnlyOnceWithoutCatchingUp) {
   expect_rebuild_by_spare();
 }
 
+TEST_F(ReturningServer, DisplacesASpareOnlyOnceIfItFailsBeforeItStoresTheView) {
+  replace_server();
+  cluster_->servers[0].start();
+  wait_until([&] { return get_member().server == 0; });
+  cluster_->servers[0].lose_power();
+  replace_server();
+  cluster_->servers[0].start();
+  expect_rebuild_by_spare();
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
