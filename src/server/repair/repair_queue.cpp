@@ -33,6 +33,15 @@ void RepairQueue::end_transfer(StripeKey first, const StripeSet& stripes) {
   if (remaining.empty()) transferred_stripes_.erase(first);
 }
 
+void RepairQueue::record_failed_transfer(StripeKey first, const StripeSet& stripes) {
+  const auto table = tables_.find(first.table);
+  if (table == tables_.end()) return;
+  stripes.visit_members([&](size_t index) {
+    if (table->second.waiting.contains(first.stripe + index))
+      table->second.failed.insert(first.stripe + index);
+  });
+}
+
 void RepairQueue::withdraw_repair(StripeKey stripe) {
   const auto table = tables_.find(stripe.table);
   if (table == tables_.end() || table->second.waiting.erase(stripe.stripe) == 0) return;

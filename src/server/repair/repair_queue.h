@@ -36,6 +36,8 @@ class RepairQueue {
   // activated. They must not be active.
   void begin_transfer(StripeKey first, const StripeSet& stripes) { transferred_stripes_[first] |= stripes; }
   void end_transfer(StripeKey first, const StripeSet& stripes);
+  // The repairs that wait for these stripes count as failed, since their decodes need the same peers.
+  void record_failed_transfer(StripeKey first, const StripeSet& stripes);
   // Returns whether a transfer of the stripe is queued or running.
   bool awaits_transfer(StripeKey stripe) const {
     return is_in_transfer(stripe) || (is_queued_for_transfer && is_queued_for_transfer(stripe));

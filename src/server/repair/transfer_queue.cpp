@@ -222,8 +222,10 @@ void TransferQueue::requeue_transfer(Transfers::iterator entry) {
   const Transfer transfer = release_transfer(entry);
   const TableEntry* table = context_.state.get_tables().find_table(transfer.table);
   if (table == nullptr || table->spec.is_snapshot()) return;
-  for (const auto& [bucket, pending] : transfer.buckets)
+  for (const auto& [bucket, pending] : transfer.buckets) {
+    repairs_.record_failed_transfer({transfer.table, bucket * transfer.bucket_stripes}, pending.stripes);
     add_waiting_bucket({transfer.table, bucket}, pending);
+  }
 }
 
 void TransferQueue::cancel_transfers(absl::FunctionRef<bool(TableId)> should_cancel) {

@@ -238,6 +238,9 @@ TEST_F(FullDisk, KeepsItsHeadroomFromTheRepairsOfATableThatIsNotRestored) {
   const uint64_t repaired_count = server.get_status().symbols_repaired;
   ASSERT_GT(server.get_status().pending_repairs, 0);
   source_ = restored;
+  DiskBehavior& behavior = server.get_disk().get_behavior();
+  behavior.cache_miss_probability = 1;
+  behavior.read_job_delay = 60ms;  // The restore lasts until a heartbeat starts the repairs.
   restore_snapshot("checkpoint");
   run_for(5s);
   EXPECT_LE(server.get_status().symbols_repaired, repaired_count + restored.options.row_count);
@@ -262,6 +265,7 @@ TEST_F(FullDisk, KeepsItsHeadroomFromTheTransfersOfATableThatIsNotRestored) {
   cluster_->set_frame_hook(nullptr);
   run_for(3s);
   const uint64_t repaired_count = server.get_status().symbols_repaired;
+  EXPECT_EQ(repaired_count, 0);
   ASSERT_GT(server.get_status().pending_repairs, 0);
   source_ = restored;
   restore_snapshot("checkpoint");

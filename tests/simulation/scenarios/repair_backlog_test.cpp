@@ -9,22 +9,22 @@ namespace {
 class RepairBacklog : public SnapshotScenario {
  protected:
   // Lets server 0 compare digests, but decode no symbol.
-  void block_decodes() {
-    cluster_->set_frame_hook([&](const FrameInfo& info) {
+  void block_decodes(FrameAction action) {
+    cluster_->set_frame_hook([this, action](const FrameInfo& info) {
       const MessageType type = get_message_type(info.frame);
       const bool is_decode = info.source == cluster_->servers[0].get_name() &&
                              (type == MessageType::kReadRequest || type == MessageType::kTransferRequest);
-      return is_decode ? FrameAction::kReset : FrameAction::kDeliver;
+      return is_decode ? action : FrameAction::kDeliver;
     });
   }
 
   // Server 0 misses a put of `ids`, and cannot repair it.
-  void start_endless_catch_up(const std::vector<int64_t>& ids) {
+  void start_endless_catch_up(const std::vector<int64_t>& ids, FrameAction action = FrameAction::kReset) {
     cluster_->servers[0].crash();
     run_for(3s);
     ASSERT_EQ(put_value(ids, 2), ErrorCode::kOk);
     run_for(3s);
-    block_decodes();
+    block_decodes(action);
     cluster_->servers[0].start();
     wait_until([&] { return cluster_->servers[0].get_status().pending_repairs != 0; });
     run_for(1s);
@@ -59,6 +59,23 @@ TEST_F(RepairBacklog, WritesDoNotWaitForTheGapsBetweenFailingRepairs) {
     ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
     ASSERT_LT(cluster_->world.events.get_time() - start_time, 1s);
   }
+  finish_repairs_and_crash_peers();
+  EXPECT_THAT(read_values(source_), testing::Each(3));
+}
+
+// With symbols in their buckets, the server does not leave its folds to the transfers.
+TEST_F(RepairBacklog, WritesDoNotWaitForTheRepairsThatFollowFailingTransfers) {
+  start_cluster({.limits = {.retained_delta_bytes = 1 << 20}});
+  create_source({.row_count = 60, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  run_for(5s);
+  start_endless_catch_up(ids_, FrameAction::kHold);
+  for (int count = 0; count < 250; ++count, run_for(20ms)) {
+    const Duration start_time = cluster_->world.events.get_time();
+    ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+    ASSERT_LT(cluster_->world.events.get_time() - start_time, 1s);
+  }
+  EXPECT_GT(get_probe_count("server.fold_found_gap"), 0);
   finish_repairs_and_crash_peers();
   EXPECT_THAT(read_values(source_), testing::Each(3));
 }
