@@ -35,6 +35,29 @@ code under that load had 525. The server's CPU time per GB of 4 KiB rows fell fr
 **The target is missed.** With 4 KiB rows the server's storage thread takes 0.63 s per GB and its protocol thread 0.39 s. Over half of the former is the kernel's allocation of the page cache and its copy, so direct writes would be the next step.
 With 16 B rows the protocol thread takes 96 ns per symbol of 64 stored bytes, of which the row's verification is about a third. Half the disk's speed would need 50 ns.
 
+### The bound, and the lookups' latency
+
+In the simulator, with lookups that took 81 to 97% of the tokens:
+
+| case | budget | duration, s | first reported bound, s |
+|---|---:|---:|---:|
+| The default code, one of 225 servers, 6,300 symbols | 100 | 23 | 45 |
+| The default code, a zone of 75 servers, 2,025 symbols each | 100 | 101 | 2,520 |
+| `simplex7`, three servers, 4,011 symbols each | 1,000 | 43 | 61 |
+| `simplex7`, scattered rows, 6,700 symbols | 1,000 | 17 | 29 |
+| `simplex7` with a snapshot, 12,900 symbols | 1,000 | 28 | 44 |
+
+A later report was up to 1.3 s too early.
+
+With `replica3` and rows of 4 KiB on a busy VM, the table has the median of each 100 ms's slowest lookup, in two runs each. With `tbf`, all traffic shares one queue.
+
+| link | without a rebuild, ms | during planned decodes, ms | during transfers, ms |
+|---|---:|---:|---:|
+| Loopback | 4.5 to 5.3 | 4.5 and 4.9 | 5.9 and 7.3 |
+| 1 Gbit/s | 3.0 to 4.0 | 12 and 13 | 25 and 25 |
+
+At 1 Gbit/s both rebuilds fill the link, so the longer queue gains nothing there.
+
 ## What failed
 
 - **Reserved rounds alone guaranteed nothing.** The simulator's rebuild kept its bound under saturating lookups, and a real one made 561 symbols/s instead of 1,875. A real server under full load always lags a little, and a
