@@ -21,6 +21,9 @@ That is 1.6 ms each, two thirds of it on the server. At the start of the full lo
 
 **Wrong guess:** that frames could be lost silently when a path stops carrying UDP, because hedges would cover them. 2 of 600 seeds timed out. The connection now fails, and its successor starts with TCP.
 
+**Wrong guess:** that the reader could treat that failure like any other (simulator seed 1310019760 at 3244fdc8). It then avoided the one server that TCP had just reached, and its retries found the other
+servers' sessions blocked, one after another. In the simulator, a lookup of one row from `simplex15` took 4.5 s or timed out after 5 s (4 seeds). It now returns to that server, and takes 1.3 to 1.7 s (30 seeds).
+
 **Wrong guess:** that a client's own unanswered probes reveal every broken path. When a path began to drop only a server's large packets, requests, probes and acknowledgements passed,
 and lookups timed out after 8 s; over TCP the slowest took 0.25 s. It now takes 1 to 2.5 s. The receiver now counts the peer's probes without data in between. Only a probe that echoes the answer to the
 previous one counts, since a paused client finds many in its socket. A reset by the sender was rejected, because a congested queue also drops large packets first.

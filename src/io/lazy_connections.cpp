@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "io/backoff.h"
+#include "io/blocked_path.h"
 
 namespace batchstore {
 namespace {
@@ -282,8 +283,7 @@ void LazyConnections::finish_path_test(Entry& entry) {
   if (!channels_.has_channel(entry.id)) return fall_back_to_stream(entry);
   // Frames of the session stream are lost.
   blocked_addresses_.insert(entry.address);
-  report_failure(
-      entry, prefix_with_address(entry.address, absl::UnavailableError("the path has stopped carrying UDP")));
+  report_failure(entry, prefix_with_address(entry.address, make_blocked_path_error()));
 }
 
 // The stream also finds out whether the peer is down, or why it refuses this process.

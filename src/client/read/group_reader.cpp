@@ -6,6 +6,7 @@
 
 #include "client/row_ids.h"
 #include "common/check.h"
+#include "io/blocked_path.h"
 #include "protocol/polling_period.h"
 
 namespace batchstore::client {
@@ -409,14 +410,21 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
 }
 
 void GroupReader::on_server_failure(const PeerLink& server) {
-  suspects_.add_suspect(
-      server.get_index(), leader_.get_view(),
-      std::max(server.get_reconnect_time(),
-               context_.runtime.get_time() + get_suspicion_duration(context_.config.timing)));
+  // Such a server now answers over TCP, while the paths to the others may be blocked too.
+  const bool is_path_blocked = is_blocked_path_error(server.get_last_error());
+  if (is_path_blocked) {
+    suspects_.remove_suspect(server.get_index());
+  } else {
+    suspects_.add_suspect(
+        server.get_index(), leader_.get_view(),
+        std::max(server.get_reconnect_time(),
+                 context_.runtime.get_time() + get_suspicion_duration(context_.config.timing)));
+  }
+  const ReadFailure failure = is_path_blocked ? ReadFailure::kLost : ReadFailure::kDisconnected;
   for (ReadBatch* const batch : batches_.list_batches(ReadBatch::Phase::kReading)) {
     for (const SymbolRead& read : batch->get_reads()) {
       if (read.source.server != server.get_index() || !batch->is_outstanding(read)) continue;
-      retrier_.retry_attempt(*batch, batch->get_attempt(read), ReadFailure::kDisconnected, read.source);
+      retrier_.retry_attempt(*batch, batch->get_attempt(read), failure, read.source);
     }
     settle_batch(*batch);
   }

@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "io/blocked_path.h"
 #include "protocol/message.h"
 
 namespace batchstore::simulation {
@@ -144,7 +145,7 @@ std::byte* Connection::append_frame(size_t side, size_t size) {
   const std::optional<Duration> delay = is_session_stream_ ? draw_retransmission_delay() : Duration{};
   if (!delay) {
     if (SimulatedNetwork* initiator = endpoints_[0].network) initiator->blocked_addresses_.insert(address_);
-    reset(absl::UnavailableError("the path has stopped carrying UDP"));
+    reset(make_blocked_path_error());
   }
   push_segment(side, Buffer(size), delay.value_or(Duration{}));
   return endpoints_[side].segments.back().frame.data();

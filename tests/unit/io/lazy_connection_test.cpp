@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "io/blocked_path.h"
 #include "io/socket.h"
 #include "io/stream_header.h"
 #include "unit/io/network_fixture.h"
@@ -320,8 +321,9 @@ TEST_P(LazyConnectionTest, ReportsABlockedSessionStreamAndThenUsesTheStream) {
   deliver_datagram(blocked);
   silence_datagram_sockets(port_.get_port());
   send_session_text(blocked, "request");
-  EXPECT_THAT(wait_for_disconnect(client_handler_, blocked),
-              is_error(StatusCode::kUnavailable, "stopped carrying UDP"));
+  const absl::Status cause = wait_for_disconnect(client_handler_, blocked);
+  EXPECT_THAT(cause, is_error(StatusCode::kUnavailable, "stopped carrying UDP"));
+  EXPECT_TRUE(is_blocked_path_error(cause));
   const ConnectionId connection = connect_lazily();
   send_text(*node_, deliver_session_frame(connection), "reply");
   EXPECT_EQ(wait_for_reply().connection, connection);
