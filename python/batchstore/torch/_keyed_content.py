@@ -12,6 +12,8 @@ from batchstore.torch._content import ROW_STEP, Entries, TableContent
 from batchstore.torch._memory import has_memory_for_copy
 
 _KEY_BYTES = 8
+_VALUE_COLUMNS = slice(_KEY_BYTES, -1)
+_DTYPE_CODES = {torch.float16: 1, torch.bfloat16: 2, torch.float32: 3, torch.float64: 4}
 
 
 def _view_bytes(entry: torch.Tensor, columns: slice, dtype: torch.dtype) -> torch.Tensor:
@@ -34,10 +36,10 @@ def _list_keys(table: Table) -> torch.Tensor:
 
 
 class KeyedContent(TableContent):
-    """A copy is a uint8 matrix with a row per key: the key, and then its values as `dtype`."""
+    """A copy is a uint8 matrix with a row per key: the key, its values as `dtype`, and that dtype's code."""
 
     def _count_entry_bytes(self, name: str) -> int:
-        return int(_KEY_BYTES + self.widths[name] * torch.finfo(self.dtype).bits // 8)
+        return int(_KEY_BYTES + self.widths[name] * torch.finfo(self.dtype).bits // 8 + 1)
 
     def read_matrices(self, names: list[str]) -> dict[str, torch.Tensor]:
         table = self._resolve_table()
@@ -51,7 +53,8 @@ class KeyedContent(TableContent):
             for name, values in self._read_values(source, ids, names).items():
                 parts = (ids, values)
                 columns = [part.flatten().clone(memory_format=torch.contiguous_format) for part in parts]
-                entries[name][indices] = torch.cat(
+                entries[name][indices, -1] = _DTYPE_CODES[self.dtype]
+                entries[name][indices, :-1] = torch.cat(
                     [each.view(torch.uint8).view(len(ids), -1) for each in columns], dim=1
                 )
         return entries
@@ -63,7 +66,9 @@ class KeyedContent(TableContent):
     def make_zero_counts(self, entries: Entries) -> torch.Tensor:
         counted_entry = next(iter((entries or self.read_matrices([ROW_STEP])).values()))
         keys = counted_entry.detach()[:, :_KEY_BYTES]
-        return torch.nn.functional.pad(keys, (0, self._count_entry_bytes(ROW_STEP) - _KEY_BYTES))
+        counts = torch.nn.functional.pad(keys, (0, self._count_entry_bytes(ROW_STEP) - _KEY_BYTES))
+        counts[:, -1] = _DTYPE_CODES[self.dtype]
+        return counts
 
     def _split_keys(self, keys: torch.Tensor) -> Iterator[tuple[slice, torch.Tensor]]:
         end = 0
@@ -82,8 +87,13 @@ class KeyedContent(TableContent):
             raise UnsupportedOperationError(
                 f"the keys of {key} are not ascending, or not those of the other entries"
             )
+        if (entry[:, -1] != _DTYPE_CODES[self.dtype]).any():
+            raise UnsupportedOperationError(
+                f"the values of {key} were not saved as {self.dtype}, which the module of the keyed table "
+                f"{self.table.name!r} requires"
+            )
         if self.initial_value and len(entry):
-            self._check_sums(_view_bytes(entry, slice(_KEY_BYTES, None), self.dtype))
+            self._check_sums(_view_bytes(entry, _VALUE_COLUMNS, self.dtype))
 
     def _write_matrices(self, target: Table, entries: Entries, refusal: str | None) -> None:
         keys = _extract_keys(next(iter(entries.values())))
@@ -92,7 +102,7 @@ class KeyedContent(TableContent):
             self._remove_chunk(target, ids, list(entries), refusal)
         for indices, ids in self._split_keys(keys):
             chunks = {
-                name: _view_bytes(entry[indices], slice(_KEY_BYTES, None), self.dtype)
+                name: _view_bytes(entry[indices], _VALUE_COLUMNS, self.dtype)
                 for name, entry in entries.items()
             }
             self._write_chunk(target, ids, chunks, refusal)

@@ -182,7 +182,17 @@ def test_operations_that_need_a_matrix_are_refused(table):
     with pytest.raises(batchstore.UnsupportedOperationError, match=r"size mismatch.*keyed"):
         model.embedding.load_state_dict({"weight": torch.zeros(200, 4)})
     with pytest.raises(batchstore.UnsupportedOperationError, match="not ascending"):
-        model.embedding.load_state_dict({"weight": torch.zeros(2, 24, dtype=torch.uint8)})
+        model.embedding.load_state_dict({"weight": torch.zeros(2, 25, dtype=torch.uint8)})
+
+
+@pytest.mark.parametrize(("dtype", "dim"), [("bfloat16", 4), ("float32", 2)])
+def test_an_entry_of_another_dtype_with_equal_row_bytes_is_refused(create_keyed_table, dtype, dim):
+    source, target = create_keyed_table(dtype="float16"), create_keyed_table(dtype=dtype, dim=dim)
+    source.put(NEW_KEYS, torch.ones(20, 4))
+    state_dict = batchstore.torch.Embedding(source, freeze=False).state_dict()
+    with pytest.raises(batchstore.UnsupportedOperationError, match=f"not saved as torch.{dtype}"):
+        batchstore.torch.Embedding(target, freeze=False).load_state_dict(state_dict)
+    assert target.count_rows() == 0
 
 
 def train_in_parallel(rank, table, initial_rows):
