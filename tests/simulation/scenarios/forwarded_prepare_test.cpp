@@ -209,5 +209,61 @@ TEST_F(ForwardedPrepares, AreSentDirectlyIfTheForwardersLinksFail) {
   EXPECT_EQ(get_eviction_count(), 0);
 }
 
+enum class ForwarderFault : uint8_t { kPause, kPowerLoss, kCutFromRow, kCutFromColumn, kSlowDisk };
+
+// With the default code, on which a commit may skip all holders behind one forwarder, but not behind two.
+class FaultyForwarders : public Scenario, public ::testing::WithParamInterface<ForwarderFault> {
+ protected:
+  static constexpr ServerId kColumnCount = 15;
+
+  void start_fault(ServerId forwarder) {
+    ServerNode& node = cluster_->servers[forwarder];
+    if (GetParam() == ForwarderFault::kPause) return node.pause();
+    if (GetParam() == ForwarderFault::kPowerLoss) return node.lose_power();
+    if (GetParam() == ForwarderFault::kSlowDisk) {
+      node.get_disk().get_behavior().min_delay = node.get_disk().get_behavior().max_delay = 400ms;
+      return;
+    }
+    for (ServerId index = 0; index < kColumnCount; ++index) {
+      const ServerId peer = GetParam() == ForwarderFault::kCutFromRow
+                                ? forwarder - forwarder % kColumnCount + index
+                                : forwarder % kColumnCount + index * kColumnCount;
+      if (peer == forwarder) continue;
+      cluster_->world.links.block_link(node.get_name(), cluster_->servers[peer].get_name());
+      cluster_->world.links.block_link(cluster_->servers[peer].get_name(), node.get_name());
+    }
+  }
+};
+
+TEST_P(FaultyForwarders, DelayLargeCallsBrieflyAndGetNoOtherHolderBlamed) {
+  start_cluster({.code = "simplex15,simplex15"}, {.cache_bytes = 0}, {.row_count = 1000, .dimension = 4});
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, {kRow, kRow + 1})), ErrorCode::kOk);
+  PositionSet faulty;
+  for (const Position holder : get_holders(kRow)) {
+    const bool is_primary = holder == get_plain_server(kRow) || holder == get_plain_server(kRow + 1);
+    if (!is_primary && holder % kColumnCount == get_plain_server(kRow) % kColumnCount && faulty.size() < 2)
+      faulty.insert(holder);
+  }
+  for (const Position forwarder : faulty) start_fault(forwarder);
+  for (int count = 0; count < 12; ++count) {
+    const PendingCall write = start_write(WriteKind::kAdd, {kRow, kRow + 1});
+    run_for(300ms);
+    EXPECT_TRUE(write->has_value()) << count;
+    ASSERT_EQ(wait_for_call(write), ErrorCode::kOk);
+    const GroupView view = cluster_->get_view(0);
+    for (Position position = 0; position < view.members.size(); ++position) {
+      const Member& member = view.members[position];
+      ASSERT_TRUE(faulty.contains(position) || (member.is_active() && !member.is_lagging)) << position;
+    }
+  }
+  if (GetParam() != ForwarderFault::kPause) return;
+  for (const Position forwarder : faulty) cluster_->servers[forwarder].resume();
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FaultyForwarders,
+                         ::testing::Values(ForwarderFault::kPause, ForwarderFault::kPowerLoss,
+                                           ForwarderFault::kCutFromRow, ForwarderFault::kCutFromColumn,
+                                           ForwarderFault::kSlowDisk));
+
 }  // namespace
 }  // namespace batchstore::simulation
