@@ -84,7 +84,30 @@ Forced at 300 and 600 per second, they saved 2 to 6% of the packets and no CPU t
 Without any socket or handshake an update would still take two thirds of its time. A third is 1.2 ms, and a program that only moves and stores the 64 deltas, in ideal batches, takes 0.7 to 0.9.
 Only full stripes, with 14 symbols per row, would get there.
 
-**Device bytes** were not measured again. The target of 524 KB is exactly two copies per holder, the delta and the symbol, so it leaves nothing for their headers, the commit records or partial sectors. Only merged folds go below it.
+`benchmarks/update_cost.py` shows no clear gain either. [The manual](../docs/performance.md#updates) has the command; the builds had no LTO, and alternated.
 
-**Hot deltas are not retained longer.** A server gets about 9 MB of deltas per second at this rate, and may retain 32. Longer retention needs a row's stable deltas merged in memory, which was not built.
-The sustained run spent 28 maintenance tokens per update.
+| per update | 3154416e | forwarded |
+|---|---|---|
+| Single rows on ext4, which are not forwarded at this rate: CPU time, ms | 13.4; 14.1; 13.5 | 14.4; 13.6; 13.6 |
+| The same: device KB | 988; 1,034; 1,030 | 923; 961; 1,008 |
+| Calls of 200 rows on a tmpfs: CPU time, ms | 6.6; 5.4 | 6.9; 4.2 |
+
+**The target of 524 KB is missed too.** It is exactly two copies per holder, the delta and the symbol, so it leaves nothing for their headers, the commit records or partial sectors. Only merged folds go below it.
+
+## Hot deltas are not retained longer
+
+The hope was half the tokens. The table is calculated, for 2 billion rows of 4 KiB at Zipf 1.1 on 450 servers. A row with d deltas per second that waits T seconds has d / (1 + dT) folds per second.
+It matches the simulator, whose sustained run spent 28 tokens per update. Writes pause at 32 MiB per server, and folds are urgent from 16.
+
+| tokens per update | 2,000 updates/s | 20,000 |
+|---|---|---|
+| Today: T = 1.25 s, in 1.1 and 8.8 MiB | 33.5 | 25.6 |
+| The longest T that fits into 16 MiB | 24.1 | 23.8 |
+| Likewise, with a row's stable deltas merged in memory | 22.8 | 23.2 |
+| Merged, and only the hottest rows wait, which are known exactly | 16.8 | 16.8 |
+| The longest T that fits into 4 GiB | 11.4 | 10.8 |
+
+At Zipf 0.9 and 20,000 updates/s, the fourth row is 49 against today's 55.5. So where tokens are scarce, 16 MiB save 7%, or at most a third with merging and a perfect ranking.
+Every checkpoint also copies the retained deltas, which would cost some of the device bytes that the folds save. A merged delta would have to be correct for snapshots, restores and repairs at the versions inside it. It was not built.
+
+One run each with a `delta_retention` of 1 and 2 s, at 200 updates/s, spent 24 and 31 tokens. They show nothing: the first had slower syncs, which already postpone folds.

@@ -94,4 +94,8 @@ No flow control helps that. The next runs therefore gave the lookup client its o
 | The client infers the cause | At its minimum window, other clients' lookups and writes look the same. |
 | **Each reply says whether its server logs over four deltas per read** | The target is then a quarter of the timeout. The flag clears once the reads are a fifth of the work, so lookups cannot overload a server through it. Timeouts, BUSY and the backlog still shrink the window. |
 
+With the flag, a trace of 225 real servers showed the window grow to 8,900 rows, at queueing delays of up to 1.6 s. In the simulator, 199 of 400 lookups were complete at the end of the load without it, and over two thirds are with it.
+No run with the flag had a core for the client alone. Compilers shared all four, and the p99 was 0.8 to 3.1 s in six runs, and 10 and 13 s in the first run of each cluster.
 The reads themselves still wait for the servers' cores, so the latency bound is missed.
+
+Those two clusters also evicted 16 and 23 servers, mostly for a stalled sync or fetch. In one first run all puts exceeded their timeout of 30 s. The cause was not isolated.
