@@ -99,3 +99,5 @@ No run with the flag had a core for the client alone. Compilers shared all four,
 The reads themselves still wait for the servers' cores, so the latency bound is missed.
 
 Those two clusters also evicted 16 and 23 servers, mostly for a stalled sync or fetch. In one first run all puts exceeded their timeout of 30 s. The cause was not isolated.
+A later pair of clusters on the same starved cores, with three such loads each, is the only comparison. 3154416e evicted 2 servers and completed no put, and two of its runs failed over 250 lookups.
+The present code evicted 37, and only its first run failed calls: all puts, and 8 lookups.
