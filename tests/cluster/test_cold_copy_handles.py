@@ -167,5 +167,29 @@ def test_keyed_handles_use_the_index_of_the_current_history(cluster, client):
     assert scanner.count_rows() == 3000
     for key in keys[3000:3020]:  # The client has cached pages with the row ids that `writer` expects.
         writer.put(key, [key])
-    writer.put(keys[3000:], keys[3000:, None])
+    writer.put(keys[3020:], keys[3020:, None])
     np.testing.assert_array_equal(current.get(keys)[:, 0], keys)
+
+
+@pytest.mark.parametrize(
+    "restore",
+    [
+        restore_cold_copy,
+        pytest.param(
+            restore_without_record,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the incarnation is unchanged"
+            ),
+        ),
+    ],
+)
+def test_a_writer_uses_no_index_page_of_a_discarded_history(cluster, client, restore):
+    table, keys = client.create_table("ads", 100, 1, key_type="uint64"), np.arange(200)
+    table.put(keys[:100], keys[:100, None])
+    take_cold_copy(cluster)
+    table.delete(keys[:100])
+    table.put(keys[100:], keys[100:, None])
+    restore(cluster)
+    table.refresh_info()
+    table.put(keys[100:], keys[100:, None])
+    np.testing.assert_array_equal(table.get(keys)[:, 0], keys)
