@@ -84,7 +84,18 @@ The cluster and its clients shared three cores with busy loops, on a machine tha
 | The time until a get and a put had ended, and the undecided rows | 5 | 6.9 s; 113,625 | 21.5 and 15.0 s; 212,545 and 203,415 |
 
 With 12 loops each server ran 2% of the time, and the adds advanced until their timeout. The restart then missed its timeout of 60 s too, with 254 of 256 rows read; that run preceded the unbounded reference.
-We have not found out why the recoveries with the policy had twice the undecided rows. Fewer views may let more writes be in flight.
+
+The recovery was repeated with both builds alternating, at load averages of about 200. CPU time is that of all servers and coordinators, and every run succeeded.
+
+| build | loops | undecided rows | recovery, s | CPU time per row, µs |
+|---|---:|---|---|---|
+| 3154416e | 0 | 193,069; 187,014 | 3.2; 2.8 | 44; 42 |
+| policy | 0 | 171,994; 83,344 | 2.8; 1.5 | 43; 55 |
+| 3154416e | 5 | 87,990; 25,781; 50,248; 47,627 | 9.4; 39.9; 8.0; 6.1 | the last two: 134; 114 |
+| policy | 5 | 142,461; 152,678; 307,645 | 62.3; 57.2; 40.3 | the last two: 227; 111 |
+
+So a starved recovery takes longer than before, close to the calls' timeout of 60 s, while an undisturbed one costs the same per row. It starts with about three times the rows.
+The old leader had written 60 to 100 views by then, which probably throttled the writers. By reading, each tick of a recovering leader also visits every undecided row, so a slow recovery costs more. Neither cause was isolated, and nothing was changed.
 
 ## What stays separate
 

@@ -2,6 +2,8 @@
 // fails the test until EXPECT_NONFATAL_FAILURE is removed.
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
+
 #include "simulation/cluster/cpu_starvation.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -67,6 +69,38 @@ TEST_F(KnownIssue, AServerWithALongRoundTripRejoins) {
   run_for(30s);
   expect_failure(cluster_->get_view(0).members[0].state == MemberState::kInSync);
   host.extra_delay = {};
+}
+
+TEST_F(KnownIssue, APrimaryWithFrequentShortPausesIsDemoted) {
+  start_cluster({});
+  const ServerId primary = get_plain_server(kRow);
+  for (int count = 0; count < 30; ++count) {
+    cluster_->servers[primary].pause();
+    const PendingCall write = start_write(WriteKind::kPut, {kRow});
+    run_for(80ms);
+    cluster_->servers[primary].resume();
+    run_for(20ms);
+    ASSERT_EQ(wait_for_call(write), ErrorCode::kOk);
+  }
+  expect_failure(cluster_->get_view(0).members[primary].is_lagging);
+}
+
+TEST_F(KnownIssue, LookupsKeepTheirRateWhenTheRoundTripRises) {
+  start_cluster({});
+  const EventQueue& events = cluster_->world.events;
+  Duration slowest{};
+  for (int64_t step = 0; step < 2500; ++step, run_for(10ms)) {
+    if (step == 500) cluster_->world.links.set_delay_hook([](const Host&, const Host&) { return 30ms; });
+    std::vector<int64_t> ids(8);
+    std::iota(ids.begin(), ids.end(), step % 100 * 8);
+    cluster_->clients[0].start_read(*table_, ids, kCallTimeout,
+                                    [&, start_time = events.get_time()](const Status&) {
+                                      slowest = std::max(slowest, events.get_time() - start_time);
+                                    });
+  }
+  cluster_->world.links.set_delay_hook(nullptr);
+  run_for(2 * kCallTimeout);
+  expect_failure(slowest < 1s);
 }
 
 TEST_F(KnownIssue, AServerThatLacksCpuTimeIsNotEvicted) {
