@@ -196,3 +196,7 @@ of that write had met a failed connection, which makes the refusal an unknown ou
 Seed 420050207 fails at bfa85be: a write of 6 ids of one row times out after 5 s without faults. It has `queued_write_bytes = 1`, which a cluster file rejects, and `unstable_commits = 2`.
 So its primary took one write at a time, for about 300 ms each, and answered BUSY to the others. The seed passes with 64 KiB, and also with the default of `unstable_commits`.
 The phase with survivable faults excuses such timeouts, as for seed 2067725, but the phase without faults does not. No fix was tried, and the seed still fails.
+
+Seed 1310006751 at e31e2d54 showed where most of those 300 ms went. With `unstable_commits = 2`, hundreds of prepared units waited at the leader, which committed two per 345 ms, so a later write timed out after 60 s.
+Without new PREPAREs, members synced the commits only after a quarter of `delta_retention`. They now sync at once at that limit. Any such change gives these seeds another course, so a scripted test covers it:
+`BulkWrite.IsNotLimitedToTheUnstableCommitsPerDelayedSync`.

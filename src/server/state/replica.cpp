@@ -129,7 +129,14 @@ void Replica::log_progress(const ProgressRecord& record) {
     return;
   }
   log_record(record);
-  if (starts_epoch) {
+  // At this limit, the leader commits nothing until every member has synced.
+  const CommitIndex complete_index = state_->get_complete_index();
+  const CommitIndex stable_index = state_->get_stable_index();
+  const bool delays_commits =
+      get_stamp_epoch(complete_index) == get_stamp_epoch(stable_index) &&
+      complete_index >= stable_index + environment_.config.limits.unstable_commits &&
+      complete_index > (syncs_.empty() ? durable_index_ : syncs_.back().complete_index);
+  if (starts_epoch || delays_commits) {
     sync([] {});
   } else if (!progress_timer_->is_set()) {
     progress_timer_->set_deadline(environment_.runtime.get_time() +

@@ -34,7 +34,7 @@ class Replica : private StoreObserver {
   // For a server that is out or has no position, and so gets no views: drops the tables that `catalog` lacks.
   void adopt_catalog(const Catalog& catalog);
   // Logs the leader's commits and indexes. They become durable with the next sync, which this forces only
-  // at the start of an epoch or after a delay.
+  // at the start of an epoch, at the limit `unstable_commits`, or after a delay.
   void log_progress(const ProgressRecord& record);
   void log_table_completion(TableId table);
   bool lacks_durable_table() const;

@@ -91,6 +91,17 @@ TEST_F(BulkWrite, IsNotLimitedToTheUnstableCommitsPerTwoHeartbeatIntervals) {
   EXPECT_LT(cluster_->world.events.get_time() - start_time, 20'000 / 2048 * 100ms);
 }
 
+// All its units are prepared at once, so no later PREPARE makes the holders sync the commits.
+TEST_F(BulkWrite, IsNotLimitedToTheUnstableCommitsPerDelayedSync) {
+  start_cluster_with_small_rows({.code = "replica3",
+                                 .layout_server_count = 3,
+                                 .timing = {.delta_retention = 10s},
+                                 .limits = {.unstable_commits = 8}});
+  const Duration start_time = cluster_->world.events.get_time();
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, list_ids(0, 48))), ErrorCode::kOk);
+  EXPECT_LT((cluster_->world.events.get_time() - start_time) / 1ms, 2500);
+}
+
 TEST_F(BulkWrite, LeavesLookupsWithinTheLatencyBound) {
   EXPECT_LE(count_rounds_beside_large_put([&](int64_t id) { return start_read(list_ids(id, 64), 1); }), 50);
 }
