@@ -38,7 +38,7 @@ class Case:
 
 def make_trainer_case(row_count: int, zipf_exponent: float, load: str) -> Case:
     table = f"--rows {row_count} --row-bytes 2048"
-    return Case(12, 0, (f"{table} --zipf {zipf_exponent} {load}",), 20, ("--code", "replica3"))
+    return Case(24, 0, (f"{table} --zipf {zipf_exponent} {load}",), 20, ("--code", "replica3"))
 
 
 CASES = {
