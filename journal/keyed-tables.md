@@ -78,3 +78,17 @@ A separate index table with large pages would reach about 1.4 with today's heade
 - Deleting rows was taken to be a remedy for a full table. After one put of 50,000 keys into a table for 1,000, all classes were closed, and the emptied table held only the 450 keys of its last level.
 
 Of nine planted bugs, the random workload found eight, each in 7 to 59 of 60 keyed seeds. It missed a state that survives a deletion and a creation in one batch, which a unit test now covers.
+
+## Rollbacks that leave no record
+
+A test put a local cluster's whole directory back without `adopt-copy`, so the incarnation stayed. A running client then wrote through pages of the discarded history: it lost 100 acknowledged puts, and overwrote 76 of 100 other keys,
+because a data row trusted the page's version and never compared the key.
+
+| change | result |
+|---|---|
+| A data row refuses a write of another key | No other key is overwritten. |
+| A client discards its pages when it sees that a whole group has restarted | Right, if any call precedes the write. The first write instead timed out. |
+| A client that has heard from no group for a second writes without its cached pages | Right for that first write. Such a write now costs a lookup of its pages. |
+| Failing the keyed writes that span a restart | Rejected on paper: every ordinary full restart would give them an unknown outcome. |
+
+A write that spans the rollback can still be lost. By reading, it also leaves a row without an entry, which refuses the next key of that entry until that key is deleted.

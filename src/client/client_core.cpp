@@ -37,8 +37,10 @@ struct ClientCore::State {
       group->get_leader().on_topology_change();
     }
     for (GroupId group = groups.size(); group < context.config.group_count; ++group) {
-      groups.push_back(std::make_unique<client::GroupClient>(
-          context, group, servers, read_sender, [this, group] { tables.on_view_change(group); }));
+      groups.push_back(
+          std::make_unique<client::GroupClient>(context, group, servers, read_sender, [this, group] {
+            if (tables.on_view_change(group)) index_cache.discard_pages();
+          }));
     }
     tables.on_topology_change();
     context.calls.notify_group_change();
@@ -141,10 +143,13 @@ CallId ClientCore::get_keys(StoredRowReader& reader, std::span<const TableRows> 
 
 CallId ClientCore::write_keys(const TableSpec& table, const KeyedWrite& write, Duration deadline,
                               StatusCallback on_complete) {
+  // An idle client may have missed a restart, after which its cached pages are discarded.
+  const bool uses_cached_pages = std::ranges::any_of(
+      state_->groups, [](const auto& group) { return group->get_writer().has_recent_commit_index(); });
   return state_->context.calls.start_call(
       std::make_unique<client::KeyedWriteCall>(state_->context, state_->index_cache, *this,
-                                               state_->tables.get_table(table), write, deadline,
-                                               std::move(on_complete)),
+                                               state_->tables.get_table(table), write, uses_cached_pages,
+                                               deadline, std::move(on_complete)),
       client::CallRegistry::kNoDeadline, state_->check_role(Role::kWriter));
 }
 

@@ -1,6 +1,10 @@
 """A running client's handles follow the history that the cluster has after a restart."""
 
+import os
 import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
 import numpy as np
@@ -171,25 +175,45 @@ def test_keyed_handles_use_the_index_of_the_current_history(cluster, client):
     np.testing.assert_array_equal(current.get(keys)[:, 0], keys)
 
 
-@pytest.mark.parametrize(
-    "restore",
-    [
-        restore_cold_copy,
-        pytest.param(
-            restore_without_record,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the incarnation is unchanged"
-            ),
-        ),
-    ],
-)
-def test_a_writer_uses_no_index_page_of_a_discarded_history(cluster, client, restore):
+def replace_keys_after_cold_copy(cluster, client):
+    """Returns a table that has the keys 0 to 99 in the copy, and now has the keys 100 to 199."""
     table, keys = client.create_table("ads", 100, 1, key_type="uint64"), np.arange(200)
     table.put(keys[:100], keys[:100, None])
     take_cold_copy(cluster)
     table.delete(keys[:100])
     table.put(keys[100:], keys[100:, None])
+    return table, keys
+
+
+@pytest.mark.parametrize("restore", [restore_cold_copy, restore_without_record])
+def test_a_writer_uses_no_index_page_of_a_discarded_history(cluster, client, restore):
+    table, keys = replace_keys_after_cold_copy(cluster, client)
     restore(cluster)
     table.refresh_info()
     table.put(keys[100:], keys[100:, None])
     np.testing.assert_array_equal(table.get(keys)[:, 0], keys)
+
+
+def test_an_idle_writer_uses_no_index_page_from_before_an_undeclared_rollback(cluster, client):
+    table, keys = replace_keys_after_cold_copy(cluster, client)
+    time.sleep(1)  # From then on, the client counts as idle.
+    restore_without_record(cluster)
+    table.put(keys[100:], keys[100:, None])
+    np.testing.assert_array_equal(table.get(keys)[:, 0], keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write has already chosen its rows")
+def test_a_keyed_write_that_spans_an_undeclared_rollback_is_kept(cluster, client):
+    table, keys = client.create_table("ads", 100, 1, key_type="uint64"), np.arange(1, 101)
+    take_cold_copy(cluster)
+    process_ids = [node["pid"] for node in cluster.list_nodes(role="server")]
+    table.put(keys, np.zeros((100, 1)))
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(table.put, keys, keys[:, None])
+        restore_without_record(cluster)
+        if isinstance(write.exception(), batchstore.Error):
+            return
+    with batchstore.connect(cluster.cluster_file) as other_client:
+        np.testing.assert_array_equal(other_client.open_table("ads").get(keys)[:, 0], keys)

@@ -144,12 +144,12 @@ void TableRegistry::on_topology_change() {
   for (const auto& [creation_id, error] : errors) context_.calls.abort_table_calls(creation_id, error);
 }
 
-void TableRegistry::on_view_change(GroupId group) {
+bool TableRegistry::on_view_change(GroupId group) {
   const LeaderLink& leader = groups_[group]->get_leader();
   const uint64_t generation = leader.get_catalog_generation();
   checked_leader_ids_.resize(groups_.size());
   const uint64_t previous_leader_id = std::exchange(checked_leader_ids_[group], leader.get_view().leader_id);
-  if (previous_leader_id == leader.get_view().leader_id) return;
+  if (previous_leader_id == leader.get_view().leader_id) return false;
   const std::vector<Branch>& branches = leader.get_view().branches;
   const uint64_t branch_id = branches.empty() ? 0 : branches.back().id;
   branch_ids_.resize(groups_.size());
@@ -161,6 +161,7 @@ void TableRegistry::on_view_change(GroupId group) {
   }
   std::ranges::sort(creation_ids);  // The order of a hash map would make simulations irreproducible.
   if (!creation_ids.empty()) mark_missing_tables(std::move(creation_ids));
+  return has_restarted;
 }
 
 void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {

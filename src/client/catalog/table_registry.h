@@ -31,7 +31,8 @@ class TableRegistry {
   // Returns kNotFound if a group of `table` is down, and the table has migrated before that.
   Status check_not_moved(const TableContext& table);
   void on_topology_change();
-  void on_view_change(GroupId group);
+  // Returns whether the whole group has restarted since its last view, and so may have gone back in time.
+  [[nodiscard]] bool on_view_change(GroupId group);
 
  private:
   enum class Outage : uint8_t { kSuspected, kLasting, kListed };

@@ -35,6 +35,12 @@ void IndexCache::store_page(uint64_t table, uint64_t page_row, VersionedPage pag
   evict_pages();
 }
 
+void IndexCache::discard_pages() {
+  entries_.clear();
+  eviction_order_.clear();
+  used_bytes_ = 0;
+}
+
 void IndexCache::evict_pages() {
   for (; used_bytes_ > max_bytes_; eviction_order_.pop_front()) {
     const auto entry = entries_.find(eviction_order_.front());

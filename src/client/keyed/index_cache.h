@@ -27,6 +27,7 @@ class IndexCache {
   const VersionedPage* find_page(uint64_t table, uint64_t page_row);
   // Keeps the cached page if that is a later version of the same incarnation.
   void store_page(uint64_t table, uint64_t page_row, VersionedPage page);
+  void discard_pages();
   size_t get_used_bytes() const { return used_bytes_; }
 
  private:

@@ -19,14 +19,14 @@ MutableBytes append_input(Buffer& inputs, const KeyedInput& prefix, size_t value
 
 KeyedWriteCall::KeyedWriteCall(ClientContext& context, IndexCache& cache, ClientCore& core,
                                std::shared_ptr<const TableContext> table, const KeyedWrite& write,
-                               Duration deadline, StatusCallback on_complete)
+                               bool uses_cached_pages, Duration deadline, StatusCallback on_complete)
     : KeyedCall(context, cache, deadline, std::move(on_complete)),
       core_(core),
       table_(std::move(table)),
       layout_(table_->spec),
       write_(write),
-      value_bytes_(WriteOperation{.kind = write.kind, .update = write.update}.get_value_bytes(table_->spec)) {
-}
+      value_bytes_(WriteOperation{.kind = write.kind, .update = write.update}.get_value_bytes(table_->spec)),
+      uses_cached_pages_(uses_cached_pages) {}
 
 void KeyedWriteCall::start() {
   std::ranges::fill(write_.versions, 0);
@@ -77,7 +77,7 @@ KeyedWriteCall::Location KeyedWriteCall::locate_key(uint64_t key) const {
     if (const auto known = pages_.find(location.position.page_row); known != pages_.end()) {
       location.page = known->second ? &*known->second : nullptr;
       location.is_fresh = location.page != nullptr;
-    } else {
+    } else if (uses_cached_pages_) {
       location.page = get_cache().find_page(index_id_, location.position.page_row);
     }
     if (location.page != nullptr && location.page->incarnation != write_.incarnation) location.page = nullptr;

@@ -13,8 +13,8 @@ namespace batchstore::client {
 class KeyedWriteCall final : public KeyedCall {
  public:
   KeyedWriteCall(ClientContext& context, IndexCache& cache, ClientCore& core,
-                 std::shared_ptr<const TableContext> table, const KeyedWrite& write, Duration deadline,
-                 StatusCallback on_complete);
+                 std::shared_ptr<const TableContext> table, const KeyedWrite& write, bool uses_cached_pages,
+                 Duration deadline, StatusCallback on_complete);
 
  private:
   struct Item {
@@ -75,6 +75,7 @@ class KeyedWriteCall final : public KeyedCall {
   const uint64_t index_id_ = IndexCache::get_index_id(table_->spec);
   const KeyedWrite write_;
   const size_t value_bytes_;
+  const bool uses_cached_pages_;
   size_t slice_end_ = 0;
   // The pages that subcalls of this slice have read or written, or with nullopt found to be outdated.
   absl::flat_hash_map<uint64_t, std::optional<VersionedPage>> pages_;

@@ -280,9 +280,13 @@ void GroupWriter::process_due_writes() {
   for (const uint64_t request_id : abandoned_ids) fail_batch(batches_.find(request_id), {});
 }
 
+bool GroupWriter::has_recent_commit_index() const {
+  return leader_.get_commit_index_time() >= context_.runtime.get_time() - kMaxCommitIndexAge;
+}
+
 void GroupWriter::add_attempt(uint64_t request_id, WriteBatch& batch, Duration now) {
   if (batch.doubt_count == 0) {
-    if (leader_.get_commit_index_time() < now - kMaxCommitIndexAge) {
+    if (!has_recent_commit_index()) {
       leader_.refresh_view();
       return set_due_time(batch, now + kSilenceCheckInterval);
     }

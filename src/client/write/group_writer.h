@@ -21,6 +21,9 @@ class GroupWriter {
   // Explains why the writes of `source` are incomplete, or returns nullopt if it has none here.
   std::optional<Status> describe_delay(const WriteSource& source) const;
 
+  // Otherwise no write is sent before the next view.
+  bool has_recent_commit_index() const;
+
   void handle_reply(ServerId server, const WriteReply& reply);
   void handle_probe_reply(ServerId server) { relays_.record_stream_reply(server); }
   void on_server_failure(ServerId server);

@@ -36,6 +36,8 @@ ReplyCode RowEditor::write_keyed_row(const WriteOperation& operation, const Keye
     BATCHSTORE_PROBE("keyed.write_fenced");
     return ReplyCode::kPreconditionFailed;
   }
+  // Only a page of a discarded history can name the row of another key.
+  if (header.is_live() && header.key != input.key) return ReplyCode::kPreconditionFailed;
   const UserRow row{input.key, header.is_live() ? version_ : Version{},
                     stored_row.first(get_row_bytes(*options_))};
   const bool is_state_replacement = operation.kind == WriteKind::kUpdate && operation.update.replaces_state;

@@ -63,6 +63,12 @@ TEST_F(KeyedRowEditor, ADelayedDeletionDoesNotLowerTheFence) {
   EXPECT_EQ(read_element(records_.record), 5);
 }
 
+TEST_F(KeyedRowEditor, AWriteDoesNotChangeTheRowOfAnotherKey) {
+  ASSERT_EQ(apply_write(WriteKind::kPut, {1, 10}, 5), ReplyCode::kOk);
+  EXPECT_EQ(apply_write(WriteKind::kPut, {2, 20}, 7), ReplyCode::kPreconditionFailed);
+  EXPECT_EQ(read_element(records_.record), 5);
+}
+
 TEST_F(KeyedRowEditor, AnExpirySparesTheLatestWriteTime) {
   ASSERT_EQ(apply_write(WriteKind::kPut, {1, 10, 500}), ReplyCode::kOk);
   ASSERT_EQ(apply_write(WriteKind::kAdd, {1, 10, 400}), ReplyCode::kOk);
