@@ -95,3 +95,8 @@ This is the measurement against updates in place; appending full stripes would w
 
 The cause after 4.5 s is not isolated. By reading, a gateway stops serving a group after 0.55 s without a leader, so all clients then connect to the new leader themselves, and its handshake threads were indeed busy.
 A gateway also sends its oldest requests first, so a standing queue serves each just before its deadline.
+
+### A false report of a rollback
+
+While the first cluster was stopping, a standby logged that etcd had gone back in time, and advised `adopt-copy`. It had compared a view with log stamps that arrived after etcd had read that view.
+It now treats such a stamp as a sign of a live leader. The first two scripted tests passed without the fix, because the simulator delays a request to etcd as much as its reply.

@@ -289,8 +289,10 @@ void Standby::read_view() {
   ServerEpochs epochs;
   for (const ServerId server : context_.links.get_servers())
     epochs.emplace_back(context_.links.get_link(server).probe_reply.epoch, server);
+  const auto recorded_epoch = context_.environment.log_stamps.find_latest_epoch();
   context_.environment.metadata.read_key(
-      get_view_key(context_.get_group()), [this, epochs](const absl::StatusOr<MetadataEntry>& entry) mutable {
+      get_view_key(context_.get_group()),
+      [this, epochs, recorded_epoch](const absl::StatusOr<MetadataEntry>& entry) mutable {
         absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
         if (!stored.ok()) return abandon_campaign(stored.status());
         const GroupView& view = stored->value;
@@ -303,6 +305,10 @@ void Standby::read_view() {
         };
         if (const auto claim = std::ranges::find_if(claims_, is_stored); claim != claims_.end())
           return begin_term(*claim, stored->revision);
+        // Only an epoch that was recorded before the read can show that etcd has gone back in time.
+        if (context_.environment.log_stamps.find_latest_epoch() >
+            std::max(recorded_epoch, std::pair(view.history_id, view.epoch)))
+          return abandon_campaign(absl::AbortedError("the leader has just written a view"));
         for (auto& [epoch, server] : epochs) {
           if (has_diverged(server, view)) epoch = 0;
         }

@@ -16,6 +16,27 @@ TEST_F(MetadataAccess, ALeaderWithoutEtcdIsReplacedAlthoughNoViewIsDue) {
   }
 }
 
+TEST_F(MetadataAccess, AViewThatOvertakesAStandbysReadIsNoRollback) {
+  start_cluster({});
+  write_row(WriteKind::kPut, kRow);
+  auto& leader = *cluster_->find_leader(0);
+  auto& standby = cluster_->coordinators[&leader == &cluster_->coordinators[0] ? 1 : 0];
+  const Host* const metadata_host = &cluster_->world.links.get_host(kMetadataHost);
+  const Host* const standby_host = &cluster_->world.links.get_host(standby.get_name());
+  cluster_->world.links.set_delay_hook([=](const Host& source, const Host& destination) {
+    return &source == standby_host && &destination == metadata_host ? 450ms : 0ms;
+  });
+  leader.pause();
+  run_for(300ms);
+  leader.resume();
+  run_for(400ms);  // etcd has read the view, and its reply is on the way.
+  EXPECT_EQ(create_table("new").get_status().message, "");
+  EXPECT_FALSE(
+      cluster_->world.events.run_until([&] { return !standby.get_status().metadata_error.empty(); }, 2s))
+      << standby.get_status().metadata_error;
+  cluster_->world.links.set_delay_hook(nullptr);
+}
+
 TEST_F(MetadataAccess, AListDoesNotWaitForTheTimeoutOfEtcd) {
   start_cluster({});
   cluster_->world.metadata.is_available = false;
