@@ -1,6 +1,8 @@
 // Traps: a rebuild is slow or starves, its unlogged symbols are lost, or it replaces a newer symbol.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "protocol/transfer_messages.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -80,6 +82,26 @@ TEST_P(Rebuild, ImportsItsSymbolsForOneTokenPerSourceAndNoPlan) {
   EXPECT_EQ(cluster_->find_leader(0)->get_status().plan_requests, plan_count);
   EXPECT_GT(get_probe_count("transfer.range_read"), 0);
   EXPECT_EQ(get_probe_count("transfer.symbols_logged"), 0);
+}
+
+// Expected to fail: a transfer's symbols leave together, after the last of their tokens.
+TEST_P(Rebuild, SendsNoMoreSymbolsAtOnceThanTheBurst) {
+  start_with_import(6000, /*read_budget=*/5000);
+  erase_server();
+  size_t max_symbol_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    TransferReply reply;
+    if (get_message_type(info.frame) == MessageType::kTransferReply && decode_message(info.frame, reply)) {
+      size_t symbol_count = 0;
+      for (const TransferredStripes& bucket : reply.buckets) symbol_count += bucket.sent.size();
+      max_symbol_count = std::max(max_symbol_count, symbol_count);
+    }
+    return FrameAction::kDeliver;
+  });
+  get_server().start();
+  wait_until([&] { return is_in_sync(); });
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_symbol_count, 16U), "max_symbol_count");
 }
 
 TEST_P(Rebuild, SplitsABucketOfLargeRows) {
