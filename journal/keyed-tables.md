@@ -92,3 +92,18 @@ because a data row trusted the page's version and never compared the key.
 | Failing the keyed writes that span a restart | Rejected on paper: every ordinary full restart would give them an unknown outcome. |
 
 A write that spans the rollback can still be lost. By reading, it also leaves a row without an entry, which refuses the next key of that entry until that key is deleted.
+
+## Open: a key during an unfinished restore
+
+Seed 1330003454 at 58cbf908, one of 6,000, has no valid order for one key of a table on two groups:
+
+| simulated time, s | event |
+|---|---|
+| 5.54 | A write of the key's optimizer state ends |
+| 5.60 | A restore begins, and never reports its outcome |
+| 5.68 | A deletion of the key succeeds |
+| 5.73 | A read of the state returns zeros, and then all nodes lose power |
+| 7.52 | A read returns the state of 5.54 |
+
+The cause is unconfirmed. The guess is that the key's page and its data row are in different groups, of which only the page's had switched. A read of the page then finds the key missing, while a client with a cached entry reads only the data row.
+A lookup checks only that its own rounds do not span a restore.

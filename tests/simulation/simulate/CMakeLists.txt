@@ -39,3 +39,6 @@ foreach(layout parity4,simplex7,simplex15 parity4,parity8,simplex15 parity3,pari
   add_simulation(${layout} --layout ${layout} --count 1)
 endforeach()
 add_test(NAME simulate.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/simulation/check_mutations.py --dry-run)
+# Expected to fail: a key reads as restored, and then as it was before the unfinished restore.
+add_simulation(key_in_unfinished_restore --seed 1330003454 --count 1)
+set_tests_properties(simulate.key_in_unfinished_restore PROPERTIES PASS_REGULAR_EXPRESSION "no order explains the read")
